@@ -196,6 +196,8 @@ def test_a_publisher_keeps_its_name_while_its_load_is_unfinished(make_feed, tmp_
     feed = make_feed(*TWO_PUBLISHERS)
     abandon(feed, day(tmp_path, "2.00"), "--publisher", "kept")
     assert "finish the load" in publisher(feed, "set", "kept", "--rename", "new", check=False).stderr
+    publisher(feed, "remove", "kept")
+    assert "finish the load" in publisher(feed, "forget", "kept", check=False).stderr
     assert list(listed(feed)) == ["gone", "kept"]
 
 

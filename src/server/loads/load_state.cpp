@@ -15,16 +15,26 @@ constexpr std::uint64_t kHasSetsAndSources = 8;
 // The flags of the state. Release 0.3.0 had only the first, and then series ids of 32 bits.
 constexpr std::uint64_t kHasLedger = 1;
 constexpr std::uint64_t kHasTurnsAndLongIds = 2;
-constexpr std::uint64_t kHasNotes = 4;  ///< Only from release 0.4.0.
+constexpr std::uint64_t kHasNotes = 4;
 constexpr std::uint64_t kHasSources = 8;
 constexpr std::uint64_t kHasRetiredKeys = 16;
 
-/// The notes held what loaders had guessed about each series' files. A source declares that.
-void skip_notes(Reader& in) {
+/// A note's text held what loaders had guessed about the files, and an empty one withdrew the note.
+SeriesPrefixes read_notes(Reader& in) {
+  SeriesPrefixes prefixes;
   for (auto left = in.bounded(in.remaining()); left > 0; --left) {
-    in.varint();
-    in.text();
-    in.text();
+    const std::pair name{in.varint(), std::string(in.text())};
+    prefixes[name] = !in.text().empty();
+  }
+  return prefixes;
+}
+
+void write_notes(Writer& out, const SeriesPrefixes& prefixes) {
+  out.varint(prefixes.size());
+  for (const auto& [name, is_noted] : prefixes) {
+    out.varint(name.first);
+    out.text(name.second);
+    out.text(is_noted ? "-" : "");
   }
 }
 
@@ -47,6 +57,10 @@ void LoadState::apply(const LoadChanges& changes) {
   for (const LedgerChange& change : changes.ledger.keys) ledger.apply(change);
   for (const LedgerChange& change : changes.ledger.retired) retired.apply_within(change, kMostRetiredKeys);
   update(turns, changes.turns);
+  for (const auto& [name, is_noted] : changes.series_prefixes) {
+    series_prefixes.erase(name);
+    if (is_noted) series_prefixes[name] = true;
+  }
 }
 
 void LoadState::stamp(LoadChanges& changes, Commit& commit) const {
@@ -71,7 +85,7 @@ void LoadState::declare_first_source(std::string name, std::string text) {
 }
 
 void LoadState::enter_first_records(std::size_t count, const std::function<Row(std::size_t)>& row_at,
-                                    FieldIndex mark, const ForEach& for_each) {
+                                    FieldIndex mark, const ForEach& for_each, bool is_export) {
   constexpr std::size_t kShares = 64;
   std::vector<std::pair<std::uint64_t, SeriesId>> entries(count);
   share_out(for_each, count, kShares, [&](std::size_t share) {
@@ -82,6 +96,7 @@ void LoadState::enter_first_records(std::size_t count, const std::function<Row(s
       entries[at] = {key_hash(std::get<std::string>(row.front())), membership.id()};
     }
   });
+  if (is_export) std::erase_if(entries, [](const auto& entry) { return entry.second == Membership().id(); });
   // Each then joins the end of its bucket.
   boost::sort::pdqsort_branchless(entries.begin(), entries.end(), [](const auto& left, const auto& right) {
     return left.first < right.first;
@@ -111,7 +126,7 @@ LoadChanges read_load_changes(Reader& in) {
   if ((flags & kHasLoads) != 0) changes.unfinished = read_loads(in);
   if ((flags & kHasTurns) != 0) changes.turns = read_turns(in);
   changes.ledger.keys = read_ledger_changes(in, (flags & (kHasSetsAndNotes | kHasSetsAndSources)) != 0);
-  if ((flags & kHasSetsAndNotes) != 0) skip_notes(in);
+  if ((flags & kHasSetsAndNotes) != 0) changes.series_prefixes = read_notes(in);
   if ((flags & kHasSetsAndSources) == 0) return changes;
   changes.ledger.retired = read_ledger_changes(in, true);
   changes.ledger.sources = read_sources(in);
@@ -120,9 +135,10 @@ LoadChanges read_load_changes(Reader& in) {
 
 void write_load_state(Writer& out, const LoadState& state) {
   write_loads(out, state.unfinished);
-  out.varint((state.ledger.started() ? kHasLedger : 0) | kHasTurnsAndLongIds | kHasSources |
+  out.varint((state.ledger.started() ? kHasLedger : 0) | kHasTurnsAndLongIds | kHasNotes | kHasSources |
              (state.retired.started() ? kHasRetiredKeys : 0));
   write_turns(out, state.turns);
+  write_notes(out, state.series_prefixes);
   write_sources(out, state.sources.changes_since({}));
   write_pieces(out, state.ledger);
   write_pieces(out, state.retired);
@@ -133,7 +149,7 @@ LoadState read_load_state(Reader& in) {
   const std::uint64_t flags = in.bounded(2 * kHasRetiredKeys - 1);
   const bool is_older = (flags & kHasTurnsAndLongIds) == 0;
   if (!is_older) state.turns = read_turns(in);
-  if ((flags & kHasNotes) != 0) skip_notes(in);
+  if ((flags & kHasNotes) != 0) state.series_prefixes = read_notes(in);
   if ((flags & kHasSources) != 0) state.sources.apply(read_sources(in));
   if ((flags & kHasLedger) != 0) state.ledger = read_pieces(in, is_older);
   if ((flags & kHasRetiredKeys) != 0) state.retired = read_pieces(in, false);
@@ -142,12 +158,16 @@ LoadState read_load_state(Reader& in) {
 
 void write_dated_sources(Writer& out, const LoadState& state) {
   out.varint(state.today.time_since_epoch().count());
-  write_sources(out, state.sources.changes_since({}));
+  SourceChanges sources = state.sources.changes_since({});
+  for (auto& [number, source] : sources) source.owner.reset();
+  write_sources(out, sources);
+  write_notes(out, state.series_prefixes);
 }
 
 LoadState read_dated_sources(Reader& in) {
   LoadState state{.today = Day(std::chrono::days(in.bounded(INT32_MAX)))};
   state.sources.apply(read_sources(in));
+  if (!in.done()) state.series_prefixes = read_notes(in);
   return state;
 }
 

@@ -14,6 +14,9 @@ namespace kestrel::loads {
 /// Beyond about this many retired keys, the feed forgets those that were dropped first.
 inline constexpr std::size_t kMostRetiredKeys = std::size_t{1} << 22U;
 
+/// Whether release 0.4.0 had a note of a series' files under a prefix. Each prefix may be another provider's.
+using SeriesPrefixes = std::map<std::pair<SeriesId, std::string>, bool>;
+
 struct LedgerChanges {
   std::vector<LedgerChange> keys;
   std::vector<LedgerChange> retired;
@@ -26,7 +29,8 @@ struct LedgerChanges {
 struct LoadChanges {
   std::optional<UnfinishedLoads> unfinished;  ///< All of them, if any has changed.
   LedgerChanges ledger;
-  Turns turns;  ///< Those that were taken.
+  Turns turns;                     ///< Those that were taken.
+  SeriesPrefixes series_prefixes;  ///< Only from release 0.4.0.
 
   bool operator==(const LoadChanges&) const = default;
 };
@@ -39,7 +43,8 @@ struct LoadState {
   KeyLedger retired;
   Sources sources;
   Turns turns;
-  Day today;  ///< Of the last version. It is not stored, since that version's time is.
+  Day today;                       ///< Of the last version. It is not stored, since that version's time is.
+  SeriesPrefixes series_prefixes;  ///< All are true.
 
   void set_time(FeedTime time) {
     today = Day(std::chrono::floor<std::chrono::days>(time.time_since_epoch()));
@@ -53,14 +58,15 @@ struct LoadState {
 
   /// For a new feed: declares the source of its records, or enters one of them with its mark's value.
   void declare_first_source(std::string name, std::string text);
-  /// Several threads may ask for rows at once. `mark` is the field of their drop marks.
+  /// Several threads may ask for rows at once. `mark` is the field of their drop marks. An export has
+  /// the keys of every source and program, so only its marked ones are entered.
   void enter_first_records(std::size_t count, const std::function<Row(std::size_t)>& row_at, FieldIndex mark,
-                           const ForEach& for_each);
+                           const ForEach& for_each, bool is_export = false);
 };
 
 void write_load_changes(Writer& out, const LoadChanges& changes);
 void write_load_state(Writer& out, const LoadState& state);
-/// The day and the sources, as a loader is told them.
+/// The day, the sources and the series' prefixes, as a loader is told them.
 void write_dated_sources(Writer& out, const LoadState& state);
 /// These throw FormatError.
 LoadChanges read_load_changes(Reader& in);

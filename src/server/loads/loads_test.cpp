@@ -161,7 +161,7 @@ TEST(KeyLedger, ReadsAStateAndChangesWithoutSetsOrNotes) {
   EXPECT_EQ(listers_of(state.ledger, 12), Listers{8});
 }
 
-TEST(KeyLedger, ReadsPastTheNotesOfAnEarlierRelease) {
+TEST(KeyLedger, KeepsThePrefixesInTheNotesOfAnEarlierRelease) {
   Bytes bytes;
   Writer out(bytes);
   const auto write_note = [&] {
@@ -179,6 +179,7 @@ TEST(KeyLedger, ReadsPastTheNotesOfAnEarlierRelease) {
   state.apply(read_load_changes(in));
   EXPECT_TRUE(in.done());
   EXPECT_EQ(listers_of(state.ledger, 10), (Listers{7, 8}));
+  EXPECT_EQ(copied(state).series_prefixes, (SeriesPrefixes{{{7, "EQ:"}, true}}));
 }
 
 TEST(KeyLedger, ForgetsTheEarliestRetiredKeysBeyondItsBound) {
@@ -203,7 +204,7 @@ TEST(Sources, AFullTableIsAnErrorThatChangesNothing) {
     LoadState state;
     const auto declare = [&](const std::string& name) {
       state.sources.take(
-          {.kind = SourceClaim::Kind::kDeclare, .source = name, .text = std::string(bytes, 't')}, "");
+          {.kind = SourceClaim::Kind::kDeclare, .source = name, .text = std::string(bytes, 't')}, kAnonymous);
     };
     const std::size_t room = std::min(Sources::kMostSources, Sources::kMostBytes / bytes);
     while (state.sources.size() < room) declare(std::to_string(state.sources.size()));
@@ -215,9 +216,11 @@ TEST(Sources, AFullTableIsAnErrorThatChangesNothing) {
 
 TEST(Sources, ANewNameDoesNotLogTheTextAgain) {
   Sources before;
-  before.take({.kind = SourceClaim::Kind::kDeclare, .source = "old", .text = "long"}, "");
+  before.take(
+      {.kind = SourceClaim::Kind::kDeclare, .source = "old", .text = "long", .of_any_publisher = true},
+      kAnonymous);
   Sources after = before;
-  after.take({.kind = SourceClaim::Kind::kRename, .source = "old", .text = "new"}, "");
+  after.take({.kind = SourceClaim::Kind::kRename, .source = "old", .text = "new"}, kAnonymous);
   const SourceChanges changes = after.changes_since(before);
   EXPECT_EQ(changes.at(0).text, "");
   before.apply(changes);
@@ -226,19 +229,30 @@ TEST(Sources, ANewNameDoesNotLogTheTextAgain) {
 
 TEST(Sources, AreChangedOnlyByTheirOwnOrAnUnlimitedPublisher) {
   using enum SourceClaim::Kind;
+  constexpr PublisherId kFiles = 1;
+  constexpr PublisherId kRates = 2;
   Sources sources;
-  sources.take({.kind = kDeclare, .source = "master", .adopted = {7}, .of_any_publisher = true}, "files");
-  sources.take({.kind = kDeclare, .source = "rates"}, "fx");
+  sources.take({.kind = kDeclare, .source = "master", .adopted = {7}, .of_any_publisher = true}, kFiles);
+  sources.take({.kind = kDeclare, .source = "rates"}, kRates);
   for (const SourceClaim::Kind kind : {kDeclare, kRename, kRetire})
-    EXPECT_THROW(sources.take({.kind = kind, .source = "master", .text = "mine"}, "fx"), InputError);
-  EXPECT_THROW(sources.take({.kind = kDeclare, .source = "rates", .adopted = {8}}, "fx"), InputError);
+    EXPECT_THROW(sources.take({.kind = kind, .source = "master", .text = "mine"}, kRates), InputError);
+  EXPECT_THROW(sources.take({.kind = kDeclare, .source = "rates", .adopted = {8}}, kRates), InputError);
   EXPECT_THROW(
-      sources.take({.kind = kDeclare, .source = "rates", .adopted = {7}, .of_any_publisher = true}, "files"),
+      sources.take({.kind = kDeclare, .source = "rates", .adopted = {7}, .of_any_publisher = true}, kFiles),
       InputError);
-  EXPECT_THROW(sources.take({.kind = kRename, .source = "rates", .text = "master"}, "fx"), InputError);
-  sources.take({.kind = kRename, .source = "rates", .text = "spot"}, "fx");
-  sources.take({.kind = kRetire, .source = "spot", .of_any_publisher = true}, "files");
+  EXPECT_THROW(sources.take({.kind = kRename, .source = "rates", .text = "master"}, kRates), InputError);
+  sources.take({.kind = kRename, .source = "rates", .text = "spot"}, kRates);
+  sources.take({.kind = kRetire, .source = "spot", .of_any_publisher = true}, kFiles);
   EXPECT_TRUE(sources[1].is_retired);
+}
+
+TEST(Sources, AnOwnerThatWasStoredByNameIsKnownByItsIdFromThenOn) {
+  LoadState state;
+  state.sources.apply({{0, {"rates", "text", "fx"}}});
+  state.sources.identify_owners([](std::string_view name) { return name == "fx" ? 2 : 0; });
+  state = copied(state);
+  state.sources.identify_owners([](std::string_view /*name*/) { return 3; });
+  EXPECT_EQ(state.sources[0].owner, 2);
 }
 
 }  // namespace

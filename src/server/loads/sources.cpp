@@ -17,6 +17,9 @@ constexpr unsigned kTagShift = 40;
 /// The high bits of a source's ids. No release's loader gave a series an id with these.
 constexpr SeriesId kSourceTag = 0x15;
 
+constexpr std::uint64_t kIsRetired = 1;
+constexpr std::uint64_t kHasOwner = 2;
+
 void write_series(Writer& out, const std::vector<SeriesId>& series) {
   out.varint(series.size());
   for (const SeriesId one : series) out.varint(one);
@@ -95,25 +98,21 @@ DeclaredSource Sources::declared(const SourceClaim& claim, SourceNumber number, 
   return source;
 }
 
-void Sources::take(const SourceClaim& claim, const std::string& publisher) {
+void Sources::take(const SourceClaim& claim, PublisherId publisher) {
   using enum SourceClaim::Kind;
   // A series may have keys beyond its rights, which would go when it retired the source.
   if (!claim.of_any_publisher && !claim.adopted.empty())
-    throw InputError(
-        fmt::format("publisher {} has limited rights, and so may adopt no series", in_quotes(publisher)));
+    throw InputError("this publisher has limited rights, and so may adopt no series");
   if (claim.kind == kDeclare && !find(claim.source)) {
     const auto number = static_cast<SourceNumber>(size());
-    return apply(
-        {{number, declared(claim, number,
-                           {.name = claim.source, .publisher = claim.of_any_publisher ? "" : publisher})}});
+    const auto owner = claim.of_any_publisher ? std::nullopt : std::optional(publisher);
+    return apply({{number, declared(claim, number, {.name = claim.source, .owner = owner})}});
   }
   const SourceNumber number = number_of(claim.source);
   DeclaredSource source = (*this)[number];
-  if (!claim.of_any_publisher && source.publisher != publisher) {
+  if (!claim.of_any_publisher && source.owner != publisher)
     throw InputError(
-        fmt::format("publisher {} has limited rights, and so may change only the sources that it declared",
-                    in_quotes(publisher)));
-  }
+        "this publisher has limited rights, and so may change only the sources that it declared");
   if (claim.kind == kDeclare) {
     source = declared(claim, number, std::move(source));
   } else if (claim.kind == kRename) {
@@ -124,6 +123,15 @@ void Sources::take(const SourceClaim& claim, const std::string& publisher) {
     source.is_retired = true;
   }
   apply({{number, std::move(source)}});
+}
+
+void Sources::identify_owners(const std::function<std::optional<PublisherId>(std::string_view)>& id_of) {
+  for (std::shared_ptr<const DeclaredSource>& source : sources_) {
+    if (source->owner_name.empty()) continue;
+    const auto identified = std::make_shared<DeclaredSource>(*source);
+    identified->owner = id_of(std::exchange(identified->owner_name, {}));
+    source = identified;
+  }
 }
 
 void Sources::apply(const SourceChanges& changes) {
@@ -154,8 +162,9 @@ void write_sources(Writer& out, const SourceChanges& sources) {
     out.varint(number);
     out.text(source.name);
     out.text(source.text);
-    out.text(source.publisher);
-    out.varint(source.is_retired ? 1 : 0);
+    out.text(source.owner_name);
+    out.varint((source.is_retired ? kIsRetired : 0) | (source.owner ? kHasOwner : 0));
+    if (source.owner) out.fixed(*source.owner);
     write_series(out, source.adopted);
   }
 }
@@ -164,8 +173,12 @@ SourceChanges read_sources(Reader& in) {
   SourceChanges sources;
   for (auto left = in.bounded(Sources::kMostSources); left > 0; --left) {
     const auto number = in.bounded<SourceNumber>(Sources::kMostSources - 1);
-    sources[number] = {std::string(in.text()), std::string(in.text()), std::string(in.text()),
-                       in.bounded(1) == 1, read_series(in)};
+    DeclaredSource& source =
+        sources[number] = {std::string(in.text()), std::string(in.text()), std::string(in.text())};
+    const std::uint64_t flags = in.bounded(kIsRetired | kHasOwner);
+    source.is_retired = (flags & kIsRetired) != 0;
+    if ((flags & kHasOwner) != 0) source.owner = in.fixed<PublisherId>();
+    source.adopted = read_series(in);
   }
   return sources;
 }

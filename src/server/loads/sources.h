@@ -2,10 +2,12 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <map>
 #include <memory>
 
 #include "base/record/load_step.h"
+#include "base/record/publisher_id.h"
 
 namespace kestrel::loads {
 
@@ -26,10 +28,12 @@ struct Membership {
 
 struct DeclaredSource {
   std::string name;
-  std::string text;         ///< The loader's TOML. The servers do not read it.
-  std::string publisher;    ///< Set if a publisher with limited rights declared it, and so may change it.
-  bool is_retired = false;  ///< It lists no more keys.
+  std::string text;               ///< The loader's TOML. The servers do not read it.
+  std::string owner_name;         ///< How release 0.5.0 stored the owner.
+  bool is_retired = false;        ///< It lists no more keys.
   std::vector<SeriesId> adopted;  ///< The keys of these series are its own.
+  /// Set if a publisher with limited rights declared it, and so may change it.
+  std::optional<PublisherId> owner;
 
   bool operator==(const DeclaredSource&) const = default;
 };
@@ -55,7 +59,9 @@ class Sources {
   [[nodiscard]] Listers resolve(std::span<const SeriesId> stored) const;
 
   /// Takes a kDeclare, kRename or kRetire. Throws InputError, and then nothing has changed.
-  void take(const SourceClaim& claim, const std::string& publisher);
+  void take(const SourceClaim& claim, PublisherId publisher);
+  /// Replaces each owner's name by its id, since a name can change or pass to another publisher.
+  void identify_owners(const std::function<std::optional<PublisherId>(std::string_view)>& id_of);
   /// Throws FormatError if they leave a number out.
   void apply(const SourceChanges& changes);
   [[nodiscard]] SourceChanges changes_since(const Sources& earlier) const;

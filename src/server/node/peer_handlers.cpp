@@ -106,8 +106,9 @@ std::string objection_to(const NodeContext& node, const publishers::PublisherTab
     if (store == nullptr) return;
     for (const loads::UnfinishedLoad& load : node.state_machine.loads().unfinished) {
       const std::optional<PublisherId> id = present.find(load.publisher);
-      if (!id || !later.rows.contains(*id) || later.find(load.publisher) == id) continue;
-      objection = "finish the load " + in_quotes(load.name) + " before you rename its publisher";
+      if (!id || later.find(load.publisher) == id) continue;
+      objection = "finish the load " + in_quotes(load.name) +
+                  ", or clear it, before you rename or forget its publisher";
     }
   });
   return objection;

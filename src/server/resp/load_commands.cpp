@@ -68,7 +68,7 @@ LoadStep parse_step(const Schema& schema, Words words) {
   } else {
     throw InputError(
         fmt::format("unknown subcommand {}: use BEGIN, PART, END, CLEAR, TURN, HOLD, "
-                    "LIST, DROP, DELETE, SOURCE, RENAME, RETIRE or UPDATES",
+                    "LIST, ADOPT, DROP, DELETE, SOURCE, RENAME, RETIRE or UPDATES",
                     in_quotes(words[1])));
   }
   return step;
@@ -98,7 +98,8 @@ void confine(SourceClaim& claim, const PublisherAccount& account) {
 
 std::optional<SourceClaim::Kind> kind_of_claim(std::string_view word) {
   using enum SourceClaim::Kind;
-  constexpr std::array<std::pair<std::string_view, SourceClaim::Kind>, 7> kKinds{{{"list", kList},
+  constexpr std::array<std::pair<std::string_view, SourceClaim::Kind>, 8> kKinds{{{"list", kList},
+                                                                                  {"adopt", kList},
                                                                                   {"drop", kDrop},
                                                                                   {"delete", kDelete},
                                                                                   {"source", kDeclare},
@@ -130,8 +131,14 @@ SourceClaim parse_claim(SourceClaim::Kind kind, Words words) {
     expect_words(words, 4, 4);
     claim.text = checked_name(words[3], "source");
   } else {
-    std::ranges::for_each(words.subspan(3), check_key);
-    claim.keys.assign(words.begin() + 3, words.end());
+    if (is_named(words[1], "adopt")) {
+      expect_words(words, 4, SIZE_MAX);
+      claim.adopted = {parse_count(words[3], "the series")};
+      if (loads::Membership::of(claim.adopted[0])) throw InputError("that series is another source's");
+    }
+    const Words keys = words.subspan(3 + claim.adopted.size());
+    std::ranges::for_each(keys, check_key);
+    claim.keys.assign(keys.begin(), keys.end());
   }
   return claim;
 }
@@ -163,8 +170,18 @@ std::string list_loads(const loads::UnfinishedLoads& loads, const std::optional<
   return text;
 }
 
-std::string list_prefixes(const PublisherAccount& account) {
-  const std::vector<std::string> prefixes = prefixes_to_roll(account);
+/// Those to which the other publishers that may list keys are limited.
+std::vector<std::string> prefixes_of_others(PublisherId own, const Accounts::List& accounts) {
+  std::vector<std::string> prefixes;
+  if (!accounts) return prefixes;
+  for (const PublisherAccount& other : *accounts) {
+    if (other.id != own && other.may_list)
+      std::ranges::copy(other.key_prefixes, std::back_inserter(prefixes));
+  }
+  return prefixes;
+}
+
+std::string list_prefixes(const std::vector<std::string>& prefixes) {
   std::string text;
   RespWriter out(text);
   out.array(prefixes.size());
@@ -224,7 +241,7 @@ void apply_rights_to_loads(Work& work, const PublisherAccount& account) {
   for (LoadStep& step : work.batch.load_steps) confine(step, *work.schema, account);
 }
 
-LoadSurvey load_survey(Verb verb, Words words, const PublisherAccount& account) {
+LoadSurvey load_survey(Verb verb, Words words, const PublisherAccount& account, const Accounts& accounts) {
   if (verb == Verb::kLoads) {
     const auto publisher = is_unlimited(account) ? std::nullopt : std::optional(account.name);
     return [publisher](const loads::LoadState& state) { return list_loads(state.unfinished, publisher); };
@@ -234,11 +251,16 @@ LoadSurvey load_survey(Verb verb, Words words, const PublisherAccount& account) 
   if (is_named(words[1], "turns")) return list_turns;
   if (is_named(words[1], "sources")) return list_sources;
   if (is_named(words[1], "prefixes"))
-    return [text = list_prefixes(account)](const loads::LoadState&) { return text; };
+    return [text = list_prefixes(prefixes_to_roll(account))](const loads::LoadState&) { return text; };
+  if (is_named(words[1], "others")) {
+    return [own = account.id, others = accounts.current()](const loads::LoadState&) {
+      return list_prefixes(prefixes_of_others(own, others));
+    };
+  }
   if (!is_piece) {
     throw InputError(
-        "KESTREL.LEDGER takes PIECE, SOURCES, TURNS or PREFIXES. If this is `kestrel load` of an earlier "
-        "release, upgrade it to the servers' release");
+        "KESTREL.LEDGER takes PIECE, SOURCES, TURNS, PREFIXES or OTHERS. If this is `kestrel load` of an "
+        "earlier release, upgrade it to the servers' release");
   }
   const std::uint64_t piece = parse_count(words[2], "the piece");
   if (piece >= loads::KeyLedger::kPieces)

@@ -19,6 +19,6 @@ void apply_rights_to_loads(Work& work, const PublisherAccount& account);
 /// Gives the reply to KESTREL.LOADS or KESTREL.LEDGER from the committed state.
 using LoadSurvey = std::function<std::string(const loads::LoadState&)>;
 /// Throws InputError.
-LoadSurvey load_survey(Verb verb, Words words, const PublisherAccount& account);
+LoadSurvey load_survey(Verb verb, Words words, const PublisherAccount& account, const Accounts& accounts);
 
 }  // namespace kestrel::resp

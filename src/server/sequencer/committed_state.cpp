@@ -24,6 +24,10 @@ void keep_for_next(Changes& changes, Replaced& replaced) {
                   replaced.edited.capacity() <= most ? std::move(replaced.edited) : std::vector<Value>()};
 }
 
+void identify_owners(loads::Sources& sources, const ServerState& state) {
+  sources.identify_owners([&](std::string_view name) { return state.controls.publishers.find(name); });
+}
+
 }  // namespace
 
 CommittedState::CommittedState(checkpoint::Checkpoint checkpoint, ForEach for_each)
@@ -31,6 +35,7 @@ CommittedState::CommittedState(checkpoint::Checkpoint checkpoint, ForEach for_ea
       server_state_(decode_server_state(std::exchange(checkpoint_.server_state, {}))),
       for_each_(std::move(for_each)) {
   checkpoint_.loads.set_time(checkpoint_.time);
+  identify_owners(checkpoint_.loads.sources, server_state_);
 }
 
 void CommittedState::apply(const Entry& entry, const AroundWrite& around, std::vector<Changes> decoded) {
@@ -59,6 +64,7 @@ void CommittedState::apply(const Entry& entry, const AroundWrite& around, std::v
                                        std::move(replaced_[channel]));
     });
     checkpoint_.loads.apply(entry.loads);
+    if (!entry.loads.ledger.sources.empty()) identify_owners(checkpoint_.loads.sources, server_state_);
     checkpoint_.loads.set_time(entry.commit.time);
     for (const Replaced& each : replaced_) forget_delisted(each, store, checkpoint_.loads.ledger);
     return replaced_;

@@ -53,7 +53,7 @@ std::vector<loads::SourceNumber> LedgerDraft::take_sources(const Batch& batch,
     // This throws if the schema cannot gain the mark.
     if (!mark_) extended_by_drop_mark(store_.schema());
     if (claim.changes_source()) {
-      sources.take(claim, batch.publisher);
+      sources.take(claim, batch.publisher_id);
       continue;
     }
     number = sources.number_of(claim.source);
@@ -100,7 +100,8 @@ std::vector<CommandResult> LedgerDraft::plan(const Batch& batch, store::Planner&
   for (std::size_t at = 0; at < numbers.size(); ++at) {
     const SourceClaim& claim = batch.claims[at];
     for (const std::string& key : claim.keys)
-      claim.kind == kList ? list(numbers[at], key) : drop(numbers[at], key, claim.kind == kDelete);
+      claim.kind == kList ? list(numbers[at], key, claim.adopted)
+                          : drop(numbers[at], key, claim.kind == kDelete);
   }
   plan_consequences(planner);
   return results;
@@ -112,10 +113,18 @@ void LedgerDraft::follow(const Batch& batch, std::span<const CommandResult> resu
   plan_consequences(planner);
 }
 
+bool LedgerDraft::empties_mark(const CommandView& command) const {
+  if (!mark_ || (command.written & FieldMask{1} << (*mark_ % 64U)) == 0) return false;
+  bool empties = false;
+  command.for_each_field([&](FieldIndex field, ValueView value) {
+    if (field == mark_) empties = !value.has_value();
+  });
+  return empties;
+}
+
 void LedgerDraft::follow(const CommandView& command, const CommandResult& result) {
-  const auto is_mark = [&](const auto& field) { return field.first == mark_; };
-  const bool clears_mark =
-      command.kind == Command::Kind::kClear && std::ranges::any_of(Command(command).fields, is_mark);
+  // A write that lists a deleted key again finds no mark to clear.
+  const bool clears_mark = empties_mark(command) && !result.listed.value_or(false);
   if (!result.listed && !clears_mark) return;
   const Standing before = standing_of(command.key);
   const std::optional<Membership> dropped = drop_in(before.listers);
@@ -127,10 +136,12 @@ void LedgerDraft::follow(const CommandView& command, const CommandResult& result
   changed_[loads::key_hash(command.key)] = std::move(now);
 }
 
-void LedgerDraft::list(loads::SourceNumber source, const std::string& key) {
+void LedgerDraft::list(loads::SourceNumber source, const std::string& key,
+                       std::span<const SeriesId> adopted) {
   const Standing before = standing_of(key);
   if (!before.listed) return;
   Listers listers = drop_in(before.listers) ? Listers() : before.listers;
+  for (const SeriesId series : adopted) std::erase(listers, series);
   listers.push_back(Membership{source}.id());
   changed_[loads::key_hash(key)] = {true, sources_.value().resolve(listers)};
   set_mark(key, std::nullopt);
@@ -165,15 +176,8 @@ void LedgerDraft::plan_consequences(store::Planner& planner) {
   const Batch all{.commands = std::exchange(consequences_, {})};
   try {
     planner.add(all);
-  } catch (const InputError&) {
-    // A write of this version has left a record no room for a mark, and the batch can no longer be refused.
-    // Such a key is deleted only once it has been marked, and its source's next roll names it.
-    for (const Command command : all.commands) {
-      try {
-        planner.add({.commands = {command}});
-      } catch (const InputError&) {  // NOLINT(bugprone-empty-catch): this is that record.
-      }
-    }
+  } catch (const InputError& error) {
+    throw std::length_error(std::string("a dropped key has no room for its mark: ") + error.what());
   }
 }
 

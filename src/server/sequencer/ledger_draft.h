@@ -9,7 +9,8 @@
 namespace kestrel::sequencer {
 
 /// It follows each command, since a key that one version delists and lists again only looks edited there. It
-/// gives the planner the marks and deletes that follow from a batch, so they commit with it.
+/// gives the planner the marks and deletes that follow from a batch, so they commit with it. If a mark has no
+/// room it throws std::length_error, and the version must be planned again with fewer batches.
 class LedgerDraft {
  public:
   /// Both must outlive it, and not change meanwhile.
@@ -31,11 +32,13 @@ class LedgerDraft {
 
   /// The source of each of the batch's claims on keys, as the claims before it leave the sources.
   std::vector<loads::SourceNumber> take_sources(const Batch& batch, loads::Sources& sources) const;
-  /// A batch cannot be refused once its marks are planned, so this asks first.
+  /// Refuses only the one batch, and names the key.
   void check_room_for_marks(const std::vector<std::string>& keys) const;
   [[nodiscard]] Standing standing_of(std::string_view key) const;
+  [[nodiscard]] bool empties_mark(const CommandView& command) const;
   void follow(const CommandView& command, const CommandResult& result);
-  void list(loads::SourceNumber source, const std::string& key);
+  /// The key leaves the `adopted` series.
+  void list(loads::SourceNumber source, const std::string& key, std::span<const SeriesId> adopted);
   void drop(loads::SourceNumber source, const std::string& key, bool deletes);
   void set_mark(const std::string& key, std::optional<loads::Day> day);
   void plan_consequences(store::Planner& planner);

@@ -54,7 +54,7 @@ void add_import_options(CLI::App& app, importer::ImportOptions& options) {
       ->check(CLI::NonNegativeNumber);
   app.add_flag("--trim", options.trim, "Remove the spaces at the ends of text")->group(kGroup);
   app.add_flag("--trust-file", options.trusted,
-               "Overrule the checks on values. The file must still fit its source")
+               "Overrule the checks on values and others' prefixes. The file must still fit its source")
       ->group(kGroup);
   app.add_flag("--apostrophe-thousands", options.apostrophe_thousands,
                "110'165 is a whole number, and not ticks")

@@ -72,7 +72,7 @@ loads::LoadState Market::build_loads() const {
   if (!source) return loads;
   loads.declare_first_source(source->name, importer::source_to_toml(*source));
   loads.enter_first_records(records.size(), std::bind_front(&importer::RecordSet::row, &records),
-                            drop_mark_of(schema).value(), importer::on_all_cores());
+                            drop_mark_of(schema).value(), importer::on_all_cores(), is_export);
   return loads;
 }
 
@@ -114,6 +114,10 @@ Market MarketFlags::read(const broadcast::AirSettings& air) const {
         [&, before = file->readings()] { return file->readings() - before; });
     print_notes(read.notes);
     if (market.source->name.empty()) market.source->name = importer::kFirstSource;
+    market.is_export =
+        std::ranges::count(market.source->columns, kDropMarkName, &importer::SourceColumn::field) > 0;
+    if (market.is_export)
+      print_notes({"The file is an export of a feed, so no source lists its keys until it loads them"});
     market.records = std::move(read.records);
     const std::string import = market.schema.import;
     market.schema = importer::schema_for_records(schema_json, market.records, air.terminal_cache_bytes);

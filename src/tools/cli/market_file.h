@@ -15,6 +15,7 @@ struct Market {
   Schema schema;  ///< With its groups chosen, and the options for its files.
   importer::RecordSet records;
   std::optional<importer::Source> source;  ///< That of the file, if there is one.
+  bool is_export = false;                  ///< The file has the column of marks, which only a feed writes.
 
   [[nodiscard]] store::ChannelStores build_store() const;
   [[nodiscard]] loads::LoadState build_loads() const;

@@ -25,8 +25,9 @@ class FeedRecords {
 struct FeedView {
   FeedRecords& records;
   Schema schema;
-  loads::LoadState state;             ///< Only its day, its sources and, if asked for, its ledger.
-  std::vector<std::string> prefixes;  ///< Of the keys that this publisher may list and drop.
+  loads::LoadState state;                    ///< Only its day, its sources and, if asked for, its ledger.
+  std::vector<std::string> prefixes;         ///< Of the keys that this publisher may list and drop.
+  std::vector<std::string> others_prefixes;  ///< Those to which other publishers that may list are limited.
 
   [[nodiscard]] bool may_roll(std::string_view key) const;
   [[nodiscard]] Listers listers_of(std::string_view key) const;

@@ -28,6 +28,15 @@ std::optional<Row> values_in(const Reply& reply, const Schema& schema,
   return values;
 }
 
+std::vector<std::string> ask_prefixes(FeedLink& link, std::string_view whose) {
+  std::vector<std::string> prefixes;
+  link.ask({"KESTREL.LEDGER", whose}, [&](ReplyReader& replies) {
+    const Reply list = replies.next();
+    for (std::size_t at = 0; at < list.size(); ++at) prefixes.emplace_back(list[at].text().value_or(""));
+  });
+  return prefixes;
+}
+
 }  // namespace
 
 LiveFeed::LiveFeed(const FeedAccess& access, const Notes& on_note)
@@ -58,6 +67,7 @@ FeedView LiveFeed::view(Ledger ledger) {
     const std::string sources = ask_text({"KESTREL.LEDGER", "SOURCES"});
     Reader in(as_bytes(sources));
     view.state = loads::read_dated_sources(in);
+    view.others_prefixes = ask_prefixes(link_, "OTHERS");
   } catch (const Refusal& refusal) {
     throw InputError(fmt::format(
         "nothing was changed: the servers run release {}, and did not give their sources ({}). If that is an "
@@ -65,10 +75,7 @@ FeedView LiveFeed::view(Ledger ledger) {
         in_quotes(ask_info("kestrel_version")), refusal.what()));
   }
   view.schema = schema_ = schema_from_json(ask_text({"KESTREL.SCHEMA"}));
-  link_.ask({"KESTREL.LEDGER", "PREFIXES"}, [&](ReplyReader& replies) {
-    const Reply list = replies.next();
-    for (std::size_t at = 0; at < list.size(); ++at) view.prefixes.emplace_back(list[at].text().value_or(""));
-  });
+  view.prefixes = ask_prefixes(link_, "PREFIXES");
   for (std::size_t piece = 0; ledger == Ledger::kWhole && piece < loads::KeyLedger::kPieces; ++piece) {
     const std::string bytes = ask_text({"KESTREL.LEDGER", "PIECE", std::to_string(piece)});
     Reader in(as_bytes(bytes));

@@ -121,15 +121,19 @@ void await_mark(LiveFeed& feed) {
 void load_file(LiveFeed& feed, const std::filesystem::path& file, std::string_view source,
                const importer::ImportOptions& spelling, const LoadRules& rules, const Sending& sending) {
   const importer::InputFile input(file);
-  const SourcedFile read =
-      read_by_source(input, source, rules.replace, spelling, feed.view(LiveFeed::Ledger::kLeftOut));
+  const FeedView first = feed.view(LiveFeed::Ledger::kLeftOut);
+  const SourcedFile read = read_by_source(input, source, rules.replace, spelling, first);
   const std::string& name = read.source.name;
   sending.on_note(read.number ? "Read as the source " + in_quotes(name)
                               : "Read as a correction, since it fits no source");
   for (const std::string& note : read.content.notes) sending.on_note(note);
   std::vector<std::string> kinds{kind_of_file(read.content)};
-  if (rules.replace)
+  if (rules.replace) {
     kinds.insert(kinds.begin(), kind_of_load("roll", read.content, std::to_string(read.number.value())));
+    for (const ListedLoad& load : unfinished_loads(feed.link())) {
+      if (is_same_old_roll(load, file, first.state.sources.size())) kinds.push_back(load.kind);
+    }
+  }
   const auto plan = [&](const FeedView& view) {
     const loads::Sources& sources = view.state.sources;
     if (read.number && (sources.find(name) != read.number || view.source(*read.number) != read.source))

@@ -62,6 +62,12 @@ std::string kind_of_load(std::string_view verb, const importer::FileRecords& fil
   return kind_by_hash(verb, file, loads::key_hash(source));
 }
 
+bool is_same_old_roll(const ListedLoad& load, const std::filesystem::path& file, std::size_t sources) {
+  if (!load.kind.starts_with("roll-") || load.kind.find("+keys-") == std::string::npos) return false;
+  const std::string name = name_for(file);
+  return sources == 1 || (file != "-" && load.name.starts_with(name.substr(0, name.size() - kTagDigits)));
+}
+
 LoadMarks::LoadMarks(const std::filesystem::path& file, std::string kind, std::vector<ListedLoad> finishes)
     : name_(name_for(file)), kind_(std::move(kind)), finishes_(std::move(finishes)) {}
 

@@ -52,7 +52,7 @@ std::uint64_t LoadPlan::air_bytes() const {
 void BatchText::add_step(std::size_t step) {
   if (step >= plan_.writes.size()) {
     const KeyToClaim& one = plan_.claims[step - plan_.writes.size()];
-    return claim(one.kind, one.source, one.key);
+    return claim(one.kind, one.source, one.key, one.leaves);
   }
   // Every column is sent, so that the record equals its row even if somebody has changed it since it was
   // read.
@@ -73,8 +73,9 @@ void BatchText::add_step(std::size_t step) {
   if (write.lists) claim(SourceClaim::Kind::kList, plan_.source, file_.records.key(write.index));
 }
 
-void BatchText::claim(SourceClaim::Kind kind, std::string_view source, std::string_view key) {
-  claims_[{kind, source}].push_back(key);
+void BatchText::claim(SourceClaim::Kind kind, std::string_view source, std::string_view key,
+                      SeriesId leaves) {
+  claims_[{kind, source, leaves}].push_back(key);
   ++claimed_keys_;
   claimed_bytes_ += key.size();
 }
@@ -102,8 +103,11 @@ std::pair<std::string, std::size_t> BatchText::finish() && {
   if (plan_.confirms_values || (writes_ && plan_.source.empty()))
     add_command(request_of({"KESTREL.LOAD", "UPDATES"}));
   for (const auto& [heading, keys] : claims_) {
+    const auto& [kind, source, leaves] = heading;
+    const std::string series = std::to_string(leaves);
     for (std::size_t start = 0; start < keys.size(); start += kKeysInCommand) {
-      std::vector<std::string_view> words{"KESTREL.LOAD", verb_of(heading.first), heading.second};
+      std::vector<std::string_view> words{"KESTREL.LOAD", verb_of(kind), source};
+      if (leaves != 0) words = {"KESTREL.LOAD", "ADOPT", source, series};
       std::ranges::copy(std::span(keys).subspan(start, std::min(kKeysInCommand, keys.size() - start)),
                         std::back_inserter(words));
       add_command(request_of(words));

@@ -62,6 +62,7 @@ struct KeyToClaim {
   SourceClaim::Kind kind = SourceClaim::Kind::kDrop;
   std::string source;
   std::string key;
+  SeriesId leaves = 0;  ///< For a kList: the series of an earlier release that gives the key up, if any.
 };
 
 struct LoadPlan {
@@ -97,14 +98,14 @@ class BatchText {
   [[nodiscard]] std::pair<std::string, std::size_t> finish() &&;
 
  private:
-  void claim(SourceClaim::Kind kind, std::string_view source, std::string_view key);
+  void claim(SourceClaim::Kind kind, std::string_view source, std::string_view key, SeriesId leaves = 0);
 
   const Schema& schema_;
   const importer::FileRecords& file_;
   const LoadPlan& plan_;
   std::string text_;
   std::size_t commands_ = 0;
-  std::map<std::pair<SourceClaim::Kind, std::string_view>, std::vector<std::string_view>> claims_;
+  std::map<std::tuple<SourceClaim::Kind, std::string_view, SeriesId>, std::vector<std::string_view>> claims_;
   std::size_t claimed_keys_ = 0;
   std::size_t claimed_bytes_ = 0;
   bool writes_ = false;

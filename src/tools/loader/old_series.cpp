@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <set>
 
 #include "base/os/checked_file.h"
 #include "base/record/text.h"
@@ -16,7 +15,23 @@ constexpr SeriesId kAddedBit = SeriesId{1} << 37U;
 constexpr os::FileFormat kBundleLedgerFormat{"key ledger", 1};
 constexpr const char* kUnlisted = "unlisted";
 
-std::string name_of_series(SeriesId id) { return fmt::format("series-{:x}", id & ~kAddedBit); }
+std::string name_of_part(SeriesId id, std::string_view prefix) {
+  return fmt::format("series-{:x}", (id & ~kAddedBit) ^ (prefix.empty() ? 0 : loads::key_hash(prefix)));
+}
+std::string name_of_series(SeriesId id) { return name_of_part(id, ""); }
+
+/// The longest prefix of the key under which the series was rolled, which may be empty. None if it had no
+/// prefixes.
+std::optional<std::string_view> part_of(SeriesId id, std::string_view key,
+                                        const loads::SeriesPrefixes& noted) {
+  id &= ~kAddedBit;
+  std::optional<std::string_view> part;
+  for (auto note = noted.upper_bound({id, ""}); note != noted.end() && note->first.first == id; ++note) {
+    const std::string_view prefix = note->first.second;
+    part = key.starts_with(prefix) ? prefix : part.value_or("");
+  }
+  return part;
+}
 
 loads::KeyLedger read_bundle_ledger(const std::filesystem::path& bundle) {
   const std::filesystem::path file = bundle / "loads" / "keys";
@@ -35,10 +50,13 @@ loads::KeyLedger read_bundle_ledger(const std::filesystem::path& bundle) {
 }
 
 /// A series that the source has adopted may be named again, so that a command can be repeated.
-bool was_adopted(const std::string& name, const std::string& source, const loads::Sources& sources) {
-  const std::optional<loads::SourceNumber> number = sources.find(source);
-  return number && (name.starts_with("bundle-") ||
-                    std::ranges::count(sources[*number].adopted, name, name_of_series) > 0);
+bool was_adopted(const std::string& name, const std::string& source, const loads::LoadState& state) {
+  const std::optional<loads::SourceNumber> number = state.sources.find(source);
+  const auto names_it = [&](const auto& note) {
+    return name == std::apply(name_of_part, note.first) || name == name_of_series(note.first.first);
+  };
+  return number && (name.starts_with("bundle-") || std::ranges::any_of(state.series_prefixes, names_it) ||
+                    std::ranges::count(state.sources[*number].adopted, name, name_of_series) > 0);
 }
 
 void check_declaration(const importer::Source& source, bool adopts, const FeedView& feed) {
@@ -68,22 +86,27 @@ std::vector<OldSeries> old_series(const FeedView& feed, const std::filesystem::p
     }
     for (const SeriesId id : listers) {
       if (loads::Membership::of(id)) continue;
-      OldSeries& series = by_name[name_of_series(id)];
+      const std::optional<std::string_view> part = part_of(id, key, feed.state.series_prefixes);
+      OldSeries& series = by_name[name_of_part(id, part.value_or(""))];
+      series.is_whole = !part;
       if (std::ranges::count(series.ids, id) == 0) series.ids.push_back(id);
       if (series.keys.empty() || series.keys.back() != key) series.keys.push_back(key);
     }
   }
   std::vector<OldSeries> all;
   all.reserve(by_name.size());
-  for (auto& [name, series] : by_name) all.push_back({name, std::move(series.ids), std::move(series.keys)});
+  for (auto& [name, series] : by_name) all.emplace_back(std::move(series)).name = name;
   return all;
 }
 
 void require_all_adopted(const FeedView& feed) {
-  std::set<std::string> names;
-  for (const auto& [id, size] : feed.state.ledger.sizes()) {
-    if (!loads::Membership::of(feed.state.sources.resolve({&id, 1}).front()))
-      names.insert(name_of_series(id));
+  const auto is_adopted = [&](const auto& series) {
+    return loads::Membership::of(feed.state.sources.resolve({&series.first, 1}).front()).has_value();
+  };
+  if (std::ranges::all_of(feed.state.ledger.sizes(), is_adopted)) return;
+  std::vector<std::string> names;
+  for (const OldSeries& series : old_series(feed, {})) {
+    if (!series.ids.empty()) names.push_back(series.name);
   }
   if (names.empty()) return;
   throw LoadRefused(Objection::kUnadoptedSeries,
@@ -98,8 +121,9 @@ LoadPlan plan_declaration(const importer::Source& source, const std::vector<std:
   for (const std::string& name : names) {
     const auto found = std::ranges::find(series, name, &OldSeries::name);
     if (found != series.end()) {
+      if (!found->is_whole) continue;
       for (const SeriesId id : found->ids) plan.declaration.push_back(std::to_string(id));
-    } else if (name != kUnlisted && !was_adopted(name, source.name, feed.state.sources)) {
+    } else if (name != kUnlisted && !was_adopted(name, source.name, feed.state)) {
       throw InputError(fmt::format(
           "nothing was changed: there is no {} to adopt. `kestrel source list` shows what there is",
           in_quotes(name)));
@@ -112,9 +136,10 @@ LoadPlan plan_adoption(const std::string& source, const std::vector<std::string>
                        const std::vector<OldSeries>& series) {
   LoadPlan plan;
   for (const OldSeries& one : series) {
-    if (!one.ids.empty() || std::ranges::count(names, one.name) == 0) continue;
+    if (one.is_whole || std::ranges::count(names, one.name) == 0) continue;
     for (const std::string& key : one.keys) {
-      plan.claims.push_back({SourceClaim::Kind::kList, source, key});
+      for (const SeriesId id : one.ids.empty() ? Listers{0} : one.ids)
+        plan.claims.push_back({SourceClaim::Kind::kList, source, key, id});
       plan.summary.joined.add(key);
     }
   }

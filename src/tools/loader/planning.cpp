@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "base/record/drop_mark.h"
 #include "base/record/text.h"
@@ -146,8 +147,40 @@ std::vector<std::string_view> keys_of(loads::SourceNumber source, const std::vec
   return keys;
 }
 
-void plan_roll(const SourcedFile& file, std::span<const std::string_view> in_file, const FeedView& feed,
-               LoadPlan& plan) {
+/// Those that the source has dropped, and whose records still show it.
+std::vector<std::string_view> marked_keys_of(loads::SourceNumber source, const std::vector<std::string>& live,
+                                             const FeedView& feed) {
+  std::vector<std::string_view> dropped = keys_of(source, live, feed);
+  std::erase_if(dropped, [&](std::string_view key) { return !feed.membership(key, source).value().dropped; });
+  std::vector<std::string_view> marked;
+  feed.records.read(dropped, {mark_field(feed)}, [&](std::size_t index, const std::optional<Row>& values) {
+    if (values && has_value(values->front())) marked.push_back(dropped[index]);
+  });
+  return marked;
+}
+
+/// A file that has no key under another publisher's prefix says nothing of the keys there.
+class ForeignKeys {
+ public:
+  ForeignKeys(std::span<const std::string_view> in_file, const FeedView& feed) {
+    for (const std::string_view prefix : feed.others_prefixes) {
+      const auto next = std::ranges::lower_bound(in_file, prefix);
+      if (next == in_file.end() || !next->starts_with(prefix)) prefixes_.insert(prefix);
+    }
+  }
+
+  [[nodiscard]] bool has(std::string_view key) const {
+    while (!key.empty() && !prefixes_.contains(key)) key.remove_suffix(1);
+    return !key.empty();
+  }
+
+ private:
+  std::set<std::string_view> prefixes_;
+};
+
+void plan_roll(const SourcedFile& file, std::span<const std::string_view> in_file, const LoadRules& rules,
+               const FeedView& feed, LoadPlan& plan) {
+  const ForeignKeys foreign(in_file, feed);
   const loads::SourceNumber number = file.number.value();
   const std::vector<std::string> live = feed.records.keys();
   std::vector<std::string_view> absent;
@@ -156,6 +189,11 @@ void plan_roll(const SourcedFile& file, std::span<const std::string_view> in_fil
     plan.source_keys += unmarked;
     if (std::ranges::binary_search(in_file, key) || std::ranges::binary_search(file.content.deletes, key))
       continue;
+    if (unmarked > 0 && !rules.trusted && foreign.has(key) && feed.listers_of(key).size() == 1) {
+      --plan.source_keys;
+      plan.summary.kept.add(key);
+      continue;
+    }
     if (file.content.between.contains(key)) {
       throw LoadRefused(Objection::kKeyBetween,
                         fmt::format("the file has the key {}, but on a line that its source takes for no "
@@ -166,11 +204,12 @@ void plan_roll(const SourcedFile& file, std::span<const std::string_view> in_fil
     plan.dropped_keys += unmarked;
   }
   plan_drops(number, absent, feed, plan);
-  // A retired source has no rolls of its own to end its keys' grace.
+  // A retired source has no rolls of its own to end its keys' grace. Those that it left unmarked were
+  // beyond the rights of whoever retired it.
   const std::vector<FeedView::Counts> counts = feed.counts();
   for (const loads::SourceNumber other : feed.state.sources.numbers()) {
-    if (!feed.state.sources[other].is_retired || counts[other].listed + counts[other].marked == 0) continue;
-    std::vector<std::string_view> left = keys_of(other, live, feed);
+    if (!feed.state.sources[other].is_retired || counts[other].marked == 0) continue;
+    std::vector<std::string_view> left = marked_keys_of(other, live, feed);
     std::erase_if(left, [&](std::string_view key) { return std::ranges::binary_search(in_file, key); });
     plan_drops(other, left, feed, plan);
   }
@@ -186,6 +225,14 @@ void plan_named_deletes(const SourcedFile& file, const FeedView& feed, LoadPlan&
   });
 }
 
+/// A restore may have given the fields other places, types or scales.
+void require_same_meaning(const Schema& read_under, const Schema& present) {
+  const bool is_extension =
+      std::ranges::mismatch(read_under.fields, present.fields).in1 == read_under.fields.end();
+  if (!is_extension || read_under.import != present.import)
+    throw InputError("nothing was changed: the feed's schema has changed since the file was read. Try again");
+}
+
 void require_right_to_drop(const FeedView& feed) {
   if (feed.prefixes.empty()) {
     throw LoadRefused(
@@ -197,6 +244,7 @@ void require_right_to_drop(const FeedView& feed) {
 }  // namespace
 
 LoadPlan plan_load(const SourcedFile& file, const LoadRules& rules, const FeedView& feed) {
+  require_same_meaning(file.schema, feed.schema);
   if (rules.replace) {
     require_right_to_drop(feed);
     require_all_adopted(feed);
@@ -217,7 +265,7 @@ LoadPlan plan_load(const SourcedFile& file, const LoadRules& rules, const FeedVi
                     plan.summary.unknown.count, plan.summary.unknown.sample()));
   }
   if (file.lists()) plan_named_deletes(file, feed, plan);
-  if (rules.replace) plan_roll(file, keys, feed, plan);
+  if (rules.replace) plan_roll(file, keys, rules, feed, plan);
   return plan;
 }
 
@@ -250,9 +298,9 @@ LoadPlan plan_purge(loads::SourceNumber source, const std::optional<std::vector<
   wanted.erase(std::unique(wanted.begin(), wanted.end()), wanted.end());
   LoadPlan plan;
   LoadSummary::Keys others;
+  const std::vector<std::string_view> marked = marked_keys_of(source, wanted, feed);
   for (const std::string& key : wanted) {
-    const std::optional<loads::Membership> member = feed.membership(key, source);
-    if (member && member->dropped && feed.may_roll(key)) {
+    if (std::ranges::binary_search(marked, std::string_view(key))) {
       plan_claim(ClaimKind::kDelete, name, key, feed, plan);
     } else if (keys) {
       (std::ranges::binary_search(live, key) ? others : plan.summary.unknown).add(key);

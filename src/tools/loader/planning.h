@@ -9,7 +9,7 @@ namespace kestrel::loader {
 struct LoadRules {
   bool replace = false;  ///< The file is whole, so its source drops the keys that it lacks.
   double max_delete_percent = 20;
-  bool trusted = false;  ///< Its values are not held against the feed's.
+  bool trusted = false;  ///< Its values are not held against the feed's, and it speaks for every prefix.
 };
 
 /// A file as its source reads it.
@@ -17,6 +17,7 @@ struct SourcedFile {
   importer::Source source;                    ///< A correction's has no name.
   std::optional<loads::SourceNumber> number;  ///< None for a correction.
   importer::FileRecords content;
+  Schema schema;  ///< Under which it was read.
 
   [[nodiscard]] bool lists() const { return source.role == importer::Role::kLists; }
 };

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/os/checked_file.h"
+#include "tools/loader/load_marks.h"
 #include "tools/loader/test_feed.h"
 
 namespace kestrel::loader {
@@ -168,6 +169,39 @@ TEST_F(Upgrade, RollsWaitUntilEverySeriesIsAdopted) {
   EXPECT_EQ(feed.listing(), "A B* C D");
   feed.roll(closes_of(""), "other");
   EXPECT_EQ(feed.listing(), "A B* C* D");
+}
+
+TEST_F(Upgrade, ASeriesThatWasRolledByPrefixIsAdoptedInParts) {
+  for (const std::string_view key : {"EQ:A", "EQ:B", "FX:A"}) feed.commit({{"HSET", key, "close", "1"}});
+  feed.give_to_series({9}, {"A", "EQ:A", "EQ:B", "FX:A"}, {{{9, "EQ:"}, true}, {{9, "FX:"}, true}});
+  feed.restart();
+  std::map<std::string, std::string> names;
+  for (const OldSeries& series : old_series(feed.view(), {})) names[series.keys.front()] = series.name;
+  for (int times = 0; times < 2; ++times) feed.declare(closes_source("eq"), {names.at("EQ:A")});
+  feed.declare(closes_source("fx"), {names.at("FX:A")});
+  EXPECT_EQ(objection_to([&] { feed.roll(closes_of("EQ:A"), "eq"); }), Objection::kUnadoptedSeries);
+  feed.declare(closes_source("rest"), {"series-9"});
+  feed.roll(closes_of("EQ:A"), "eq");
+  EXPECT_EQ(feed.listing(), "A B C D EQ:A EQ:B* FX:A");
+}
+
+TEST(UnfinishedRoll, OfAnEarlierReleaseIsEndedByTheOnlySourceOrTheSameFile) {
+  const ListedLoad old{"day.csv@123456", "roll-0123456789abcdef+keys-0123456789abcdef"};
+  EXPECT_TRUE(is_same_old_roll(old, "next.csv", 1));
+  EXPECT_TRUE(is_same_old_roll(old, "files/day.csv", 2));
+  EXPECT_FALSE(is_same_old_roll(old, "next.csv", 2));
+  EXPECT_FALSE(is_same_old_roll({old.name, "roll-0123456789abcdef"}, "day.csv", 1));
+}
+
+TEST(FileThatWasRead, IsNotPlannedUnderAnotherScale) {
+  TestFeed feed;
+  feed.declare(closes_source("main"));
+  const SourcedFile file = feed.prepare(closes_of("A"), "main", {}).file;
+  FeedView view = feed.view();
+  view.schema.fields.push_back({"added"});
+  EXPECT_EQ(plan_load(file, {}, view).writes.size(), 1);
+  view.schema.fields[1].scale = 2;
+  EXPECT_THROW(plan_load(file, {}, view), InputError);
 }
 
 TEST_F(Upgrade, AFeedWithNoLedgerAdoptsItsUnlistedKeys) {

@@ -190,7 +190,43 @@ TEST_F(Roll, APublisherTakesAKeyFromItsSourceByDeletingTheMark) {
   feed.commit({{"HDEL", "B", "dropped_on"}, {"HSET", "C", "dropped_on", ""}});
   feed.pass_days(30);
   roll("A");
-  EXPECT_EQ(feed.listing(), "A B C*");
+  purge();
+  EXPECT_EQ(feed.listing(), "A B C");
+}
+
+TEST_F(Roll, APurgeSparesARecordThatLacksTheMarkOfItsLedger) {
+  feed.give_to_series({loads::Membership{0, loads::Day()}.id()}, {"C"});
+  purge();
+  EXPECT_EQ(feed.listing(), "A B C");
+}
+
+TEST_F(Roll, KeepsTheKeysUnderAnotherPublishersPrefixThatItsFileDoesNotUse) {
+  roll("A EQ:A EQ:B FX:A");
+  feed.others_prefixes = {"EQ:", "FX:"};
+  EXPECT_EQ(roll("EQ:A").kept.count, 1);
+  EXPECT_EQ(feed.listing(), "A* B* C* EQ:A EQ:B* FX:A");
+  EXPECT_EQ(feed.load(closes_of("EQ:A"), "main", {true, 100, true}).marked.count, 1);
+}
+
+TEST_F(Roll, ASourceIsItsPublishersUnderAnyNameAndNotANamesakes) {
+  feed.account = {.name = "vendor", .key_prefixes = {"EQ:"}, .id = 1};
+  feed.declare(closes_source("daily"));
+  feed.restart();
+  feed.account.name = "renamed";
+  feed.declare(closes_source("daily"));
+  feed.account = {.name = "vendor", .key_prefixes = {"FX:"}, .id = 2};
+  EXPECT_THROW(feed.declare(closes_source("daily")), InputError);
+}
+
+TEST_F(Roll, ARetirementDropsNothingBeyondItsPublishersRightsThroughAnothersRoll) {
+  feed.account.key_prefixes = {"EQ:", "FX:"};
+  feed.declare(closes_source("daily", "grace_days = 0"));
+  roll("EQ:A FX:A", "daily");
+  feed.account.key_prefixes = {"FX:"};
+  feed.send(plan_retirement(1, feed.view()));
+  feed.account = {};
+  roll("A B C");
+  EXPECT_EQ(feed.listing(), "A B C EQ:A");
 }
 
 TEST_F(Roll, NoMarkThatAPublisherWritesDeletesAKey) {
@@ -221,6 +257,14 @@ TEST_F(Roll, IsRefusedIfARecordHasNoRoomForItsMark) {
   feed.commit({{"HSET", "C", "name", std::string(kMaxRecordBytes - 17, 'n')}});
   roll("A");
   EXPECT_EQ(feed.listing(), "A B* C*");
+}
+
+TEST_F(Roll, ATickIsRefusedIfItWouldListADeletedKeyWithNoRoomForItsMark) {
+  roll("A B");
+  purge();
+  EXPECT_THROW(feed.commit({{"HSET", "C", "name", std::string(kMaxRecordBytes - 1, 'n')}}),
+               std::length_error);
+  EXPECT_EQ(feed.listing(), "A B");
 }
 
 TEST_F(Roll, IsRefusedIfItsSourceTakesALiveKeyForATitle) {
@@ -335,15 +379,6 @@ TEST_F(Roll, LimitAnOverwrittenKeyThatFitsThePatternIsListedAndTheRealOneMarked)
   EXPECT_THROW(feed.roll(closes_of("A B #N/A")), InputError);
   roll("A B TRUE");
   EXPECT_EQ(feed.listing(), "A B C* TRUE");
-}
-
-TEST_F(Roll, LimitATickThatLeavesNoRoomForAMarkListsADeletedKeyWithoutOne) {
-  roll("A B");
-  purge();
-  feed.commit({{"HSET", "C", "name", std::string(kMaxRecordBytes - 1, 'n')}});
-  feed.pass_days(30);
-  EXPECT_THROW(roll("A B"), InputError);
-  EXPECT_EQ(feed.listing(), "A B C");
 }
 
 }  // namespace

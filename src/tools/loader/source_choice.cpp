@@ -107,6 +107,7 @@ SourcedFile read_by_source(const importer::InputFile& file, std::string_view nam
                            const importer::ImportOptions& options, const FeedView& feed) {
   SourcedFile read = name.empty() ? read_by_fit(file, replace, options, feed)
                                   : read_as(feed.state.sources.number_of(name), file, replace, options, feed);
+  read.schema = feed.schema;
   // An export of the feed has the mark's column, but only the feed marks keys.
   if (const std::optional<FieldIndex> mark = drop_mark_of(feed.schema))
     std::erase(read.content.fields, *mark);

@@ -57,7 +57,7 @@ class TestFeed : public FeedRecords {
     std::vector<std::string> prefixes = account.key_prefixes;
     if (prefixes.empty()) prefixes.emplace_back();
     if (!account.fields.empty() || !account.may_list) prefixes.clear();
-    return {*this, state_->store().schema(), state_->loads(), prefixes};
+    return {*this, state_->store().schema(), state_->loads(), prefixes, others_prefixes};
   }
 
   /// Commits some spelled batches as one version. Throws InputError if one is refused.
@@ -137,10 +137,11 @@ class TestFeed : public FeedRecords {
   }
 
   /// As the log of an earlier release would.
-  void give_to_series(const Listers& series, const std::vector<std::string>& keys) {
+  void give_to_series(const Listers& series, const std::vector<std::string>& keys,
+                      const loads::SeriesPrefixes& prefixes = {}) {
     loads::LedgerChange change{series};
     std::ranges::transform(keys, std::back_inserter(change.key_hashes), loads::key_hash);
-    apply({.loads = {.ledger = {.keys = {change}}}});
+    apply({.loads = {.ledger = {.keys = {change}}, .series_prefixes = prefixes}});
   }
 
   bool has(std::string_view key) const { return state_->store().has(key); }
@@ -159,6 +160,7 @@ class TestFeed : public FeedRecords {
   }
 
   publishers::PublisherAccount account;
+  std::vector<std::string> others_prefixes;
   importer::ImportOptions options;
 
  private:
@@ -172,6 +174,7 @@ class TestFeed : public FeedRecords {
   Batch parsed(const std::string& spelled) {
     resp::Work work{.schema = std::make_shared<const Schema>(state_->store().schema()), .transaction = true};
     work.batch.publisher = account.name;
+    work.batch.publisher_id = account.id;
     resp::RequestParser parser;
     parser.append(spelled);
     for (resp::Words words = parser.next(); !words.empty(); words = parser.next())
@@ -186,7 +189,9 @@ class TestFeed : public FeedRecords {
     Writer out(bytes);
     loads::write_load_changes(out, entry.loads);
     Reader in(bytes);
+    const loads::SeriesPrefixes never_written = entry.loads.series_prefixes;
     entry.loads = loads::read_load_changes(in);
+    entry.loads.series_prefixes = never_written;
     entry.commit.version = state_->store().version() + 1;
     entry.commit.time = now_ += std::chrono::milliseconds(1);
     state_->apply(entry);

@@ -1,0 +1,34 @@
+"""The source of a feed's first file drops no key that is somebody else's."""
+
+import pytest
+import redis
+
+from harness import kestrel
+from publisher_rig import client, publisher
+
+SCHEMA = {"key": "symbol", "fields": [{"name": "symbol", "type": "text"}, {"name": "note", "type": "text"}]}
+
+
+def roll(feed, tmp_path, *options):
+    (tmp_path / "day.csv").write_text("symbol,note\nEQ:A,x\n")
+    reach = ["--config", feed.servers[0].config, *options]
+    draft = kestrel("source", "draft", tmp_path / "day.csv", "--name", "main", "--grace-days", 0, *reach)
+    (tmp_path / "main.toml").write_text(draft.stdout)
+    kestrel("source", "apply", tmp_path / "main.toml", *reach)
+    kestrel("load", tmp_path / "day.csv", "--replace", "--max-delete-percent", 100, *reach)
+
+
+def test_keys_under_another_publishers_prefix_stay(make_feed, tmp_path):
+    feed = make_feed("--publisher", "shares", schema=SCHEMA, records="symbol,note\nEQ:A,x\nEQ:B,x\nFX:A,x\n")
+    publisher(feed, "add", "rates", "--key-prefixes", "FX:")
+    roll(feed, tmp_path, "--publisher", "shares")
+    assert list(client(feed, feed.servers[0], "shares").scan_iter()) == ["EQ:A", "FX:A"]
+
+
+def test_the_unmarked_keys_of_an_export_stay_and_a_deleted_one_needs_room_for_its_mark(make_feed, tmp_path):
+    schema = SCHEMA | {"fields": [*SCHEMA["fields"], {"name": "dropped_on", "type": "int"}]}
+    feed = make_feed(schema=schema, records="symbol,note,dropped_on\nEQ:A,x,\nEQ:B,x,20250225\nFX:A,x,\n")
+    roll(feed, tmp_path)
+    with pytest.raises(redis.ResponseError, match="no room for its mark"):
+        feed.redis().hset("EQ:B", "note", "n" * 16_380)
+    assert list(feed.redis().scan_iter()) == ["EQ:A", "FX:A"]
