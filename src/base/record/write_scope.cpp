@@ -17,13 +17,15 @@ std::size_t written_size(const WriteScope& scope) {
   return bytes.size();
 }
 
-/// Cuts each prefix to `length`, and drops those that a shorter one covers.
-void shorten(std::vector<std::string>& prefixes, std::size_t length) {
-  std::ranges::sort(prefixes);
-  for (const std::string& prefix : std::exchange(prefixes, {})) {
-    if (prefixes.empty() || !prefix.starts_with(prefixes.back()))
-      prefixes.push_back(prefix.substr(0, length));
-  }
+/// Cuts each of the sorted prefixes to `length`, and drops those that a shorter one covers. It stops once
+/// they are too many for any scope, since this runs for each version.
+std::vector<std::string> shortened(const std::vector<std::string>& prefixes, std::size_t length) {
+  std::vector<std::string> cut;
+  const auto is_covered = [&](const std::string& prefix) { return prefix.starts_with(cut.back()); };
+  for (auto next = prefixes.begin(); next != prefixes.end() && cut.size() <= kMaxWriteScopeBytes;
+       next = std::partition_point(next, prefixes.end(), is_covered))
+    cut.push_back(next->substr(0, length));
+  return cut;
 }
 
 }  // namespace
@@ -44,8 +46,13 @@ bool WriteScope::has_any_field(std::span<const FieldIndex> asked) const {
 
 WriteScope compact_scope(WriteScope scope) {
   if (scope.fields.size() > kMostFields) scope.fields.clear();
-  for (std::size_t length = kMaxKeyBytes; written_size(scope) > kMaxWriteScopeBytes; --length)
-    shorten(scope.key_prefixes, length);
+  if (written_size(scope) <= kMaxWriteScopeBytes) return scope;
+  std::vector<std::string> whole = std::exchange(scope.key_prefixes, {});
+  if (!std::ranges::is_sorted(whole)) std::ranges::sort(whole);
+  std::size_t length = std::ranges::max(whole, {}, &std::string::size).size();
+  do {
+    scope.key_prefixes = shortened(whole, length--);
+  } while (written_size(scope) > kMaxWriteScopeBytes);
   return scope;
 }
 

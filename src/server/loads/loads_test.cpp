@@ -220,7 +220,8 @@ TEST(Sources, ANewNameDoesNotLogTheTextAgain) {
       {.kind = SourceClaim::Kind::kDeclare, .source = "old", .text = "long", .of_any_publisher = true},
       kAnonymous);
   Sources after = before;
-  after.take({.kind = SourceClaim::Kind::kRename, .source = "old", .text = "new"}, kAnonymous);
+  after.take({.kind = SourceClaim::Kind::kRename, .source = "old", .text = "new", .of_any_publisher = true},
+             kAnonymous);
   const SourceChanges changes = after.changes_since(before);
   EXPECT_EQ(changes.at(0).text, "");
   before.apply(changes);

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <ctime>
+
 namespace kestrel::publishers {
 namespace {
 
@@ -171,6 +173,17 @@ TEST_F(Silent, OneHasTheScopeOfItsRightsUntilItIsRemoved) {
   EXPECT_EQ(silence.silent(table, schema).at("quotes"), (WriteScope{{"US."}, {1}}));
   table.revoke_credentials("quotes");
   EXPECT_EQ(silence.silent(table, schema).at("quotes"), WriteScope());
+}
+
+TEST_F(Silent, OneWithManyPrefixesCostsAVersionAboutWhatCopyingThemDoes) {
+  std::vector<std::string>& prefixes = quotes().rights.key_prefixes;
+  while (prefixes.size() < 100'000) prefixes.push_back(std::to_string(100'000 + prefixes.size()));
+  after(31s);
+  const std::clock_t start = std::clock();
+  const std::vector copies(30, prefixes);
+  const std::clock_t copied = std::clock();
+  EXPECT_EQ(silence.silent(table, schema).at("quotes").key_prefixes.size(), 10);
+  EXPECT_LT(std::clock() - copied, copied - start);
 }
 
 TEST_F(Silent, OneIsNamedForEveryFieldIfOneThatItWroteHasLostItsName) {

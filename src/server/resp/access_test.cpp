@@ -116,6 +116,22 @@ TEST_F(Access, APingAliveInABatchSharesItsFate) {
   EXPECT_EQ(feed.pings.size(), 1);
 }
 
+TEST_F(Access, AServerThatIsBehindCallsNoWriteForbidden) {
+  say("AUTH one\n");
+  feed.vouches = false;
+  EXPECT_THAT(say("HSET a name x\n"), StartsWith("-REFUSED"));
+  EXPECT_THAT(say("MULTI\nHSET a name x\nEXEC\n"), StartsWith("+OK +QUEUED -REFUSED"));
+}
+
+TEST_F(Access, NoLargeReplyIsMadeWhileOthersFillTheBuffers) {
+  std::deque<Session> others;
+  while (others.size() < 17) {
+    others.emplace_back(shared, [] {}).receive("AUTH two\nKESTREL.LEDGER SOURCES\n");
+    others.back().advance();
+  }
+  EXPECT_THAT(say("AUTH two\nSCAN 0\nDBSIZE\n"), testing::MatchesRegex(R"(\+OK -TRYAGAIN .* :0 )"));
+}
+
 TEST_F(Access, AServerThatIsStartingCallsNoCredentialWrong) {
   feed.starting = true;
   EXPECT_THAT(say("AUTH newcomer three\n"), StartsWith("-TRYAGAIN"));

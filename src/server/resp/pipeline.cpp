@@ -7,7 +7,6 @@ namespace {
 constexpr std::size_t kKeysReadTogether = 1024;
 /// Even if each is of the largest size, so many are well within the 4 MiB that a batch may read.
 constexpr std::size_t kKeysReadInStream = 128;
-constexpr std::size_t kSurveyBytes = kMaxScanCount * kMaxKeyBytes;
 
 Receipt read_keys(const store::ChannelStores& store, const Batch& batch) {
   Receipt receipt{.status = Receipt::Status::kAcknowledged};
@@ -84,7 +83,7 @@ Pipeline::Pipeline(FeedService& feed, std::function<void()> wake, ClosedTest clo
 }
 
 void Pipeline::add(Work work, Survey survey) {
-  work.bytes += sizeof(Entry) + (survey ? kSurveyBytes : 0);
+  work.bytes += sizeof(Entry);
   waiting_bytes_ += work.bytes;
   Entry& entry = *entries_.emplace_back(std::make_shared<Entry>());
   if (work.writes()) {

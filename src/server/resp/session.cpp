@@ -20,6 +20,11 @@ constexpr std::string_view kOverloaded = "the feed is overloaded: publish more s
 /// More than the sockets at both ends hold. A publisher that never pauses is believed again after this.
 constexpr std::size_t kMostPiledUpBytes = std::size_t{16} << 20U;
 
+std::size_t largest_reply_to(Verb survey) {
+  if (survey == Verb::kLedger) return loads::Sources::kMostBytes;
+  return survey == Verb::kScan ? kMaxScanCount * kMaxKeyBytes : kAssuredBytes;
+}
+
 Pipeline::Survey survey_for(Verb verb, Words words, const ListenerState& shared,
                             const PublisherAccount& account) {
   if (verb == Verb::kLoads || verb == Verb::kLedger) {
@@ -68,10 +73,10 @@ void Session::receive(std::string_view bytes, Arrival arrival) {
 void Session::advance(std::size_t unsent) {
   const auto output_room = [&] { return room() - std::min(room(), unsent); };
   review_lapses();
+  schema_state_ = catch_up_.state();
   if (client_.refresh_account()) review_rights();
   pipeline_.advance(output_room());
   if (!starved_ && !pipeline_.broken()) {
-    schema_state_ = catch_up_.state();
     schema_ = shared_.feed.schema();
     try {
       run_commands(unsent);
@@ -173,6 +178,9 @@ void Session::run_or_refuse(Words words) {
   } catch (const UnknownField& error) {
     if (schema_state_ != CatchUp::State::kCurrent) return await_schema(words);
     reply_error(fmt::format("ERR {}", error.what()));
+  } catch (const Forbidden& error) {
+    if (schema_state_ != CatchUp::State::kCurrent) return await_schema(words);
+    reply_error(error.what());
   } catch (const CodedError& error) {
     reply_error(error.what());
   } catch (const InputError& error) {
@@ -256,8 +264,11 @@ void Session::run_alone(const CommandSpec& spec, Words words) {
   const auto refuse = [&](std::string_view cause) { reply_error(temporary_refusal(effect_of(spec), cause)); };
   if (!schema_) return refuse(kStarting);
   Work work = new_work(false);
-  if (spec.role == Role::kSurvey)
+  if (spec.role == Role::kSurvey) {
+    work.bytes = largest_reply_to(spec.verb);
+    if (work.bytes > kAssuredBytes && shared_.short_of_memory()) return refuse(kNoMemory);
     return pipeline_.add(std::move(work), survey_for(spec.verb, words, shared_, *client_.account()));
+  }
   add_command(work, spec, words, *client_.account());
   if (work.counted_bytes() > kAssuredBytes && shared_.short_of_memory()) return refuse(kNoMemory);
   add(std::move(work));

@@ -69,7 +69,7 @@ class Session {
   void run_commands(std::size_t unsent);
   void hang_up(std::string_view error);
   void run_or_refuse(Words words);
-  /// For a command that needs the feed's latest schema, which this server is not known to have.
+  /// For a command that needs the feed's latest schema or rights, which this server is not known to have.
   void await_schema(Words words);
   void run(Words words);
   /// Says whether the command has joined the train.

@@ -48,6 +48,12 @@ class UnknownField : public InputError {
   using InputError::InputError;
 };
 
+/// The same for a write that later rights may allow.
+class Forbidden : public CodedError {
+ public:
+  using CodedError::CodedError;
+};
+
 /// Adds a read or a write. Throws InputError, after which the work is not to be submitted.
 void add_command(Work& work, const CommandSpec& spec, Words words, const PublisherAccount& account);
 /// Fields tend to be named in the schema's order, so the search starts after the last one found. Throws

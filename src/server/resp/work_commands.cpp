@@ -155,6 +155,8 @@ void add_command(Work& work, const CommandSpec& spec, Words words, const Publish
     try {
       apply_rights(account, *work.schema, command);
     } catch (const CodedError& denial) {
+      if (!work.batch.sequence && (!work.transaction || key.data() == keys.front().data()))
+        throw Forbidden(denial.what());
       if (!work.batch.sequence) throw;
       work.spoil(denial.what());
     }

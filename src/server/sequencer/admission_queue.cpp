@@ -210,13 +210,21 @@ void AdmissionQueue::put_back(std::vector<Waiting> batches) {
   }
 }
 
-std::vector<Waiting> AdmissionQueue::take_older_than(Instant limit, std::size_t most) {
+std::vector<Waiting> AdmissionQueue::take_older_than(Instant limit, std::size_t most, const Test& wanted) {
   std::vector<Waiting> taken;
   for (auto& [key, queue] : queues_) {
-    for (; taken.size() < most && !queue.batches.empty() && queue.batches.front().arrived < limit;
-         queue.batches.pop_front()) {
-      taken.push_back(std::move(queue.batches.front()));
+    std::vector<Waiting> spared;
+    while (taken.size() + spared.size() < most && !queue.batches.empty() &&
+           queue.batches.front().arrived < limit) {
+      const bool is_wanted = wanted(queue.batches.front());
+      if (queue.batches.front().must_uncouple) {
+        uncouple_first(queue);
+        continue;
+      }
+      (is_wanted ? taken : spared).push_back(std::move(queue.batches.front()));
+      queue.batches.pop_front();
     }
+    std::move(spared.rbegin(), spared.rend(), std::front_inserter(queue.batches));
   }
   weight_ -= total_weight(taken);
   return taken;

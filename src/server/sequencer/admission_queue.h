@@ -60,8 +60,9 @@ class AdmissionQueue {
   std::vector<Waiting> take(std::size_t room, Instant now, const Test& accept, const Test& held);
   /// Undoes the end of the last take().
   void put_back(std::vector<Waiting> batches);
-  /// Takes up to `most` of the batches that arrived before `limit`.
-  std::vector<Waiting> take_older_than(Instant limit, std::size_t most);
+  /// Takes up to `most` of the batches that arrived before `limit` and are `wanted`. That may mark a train to
+  /// be uncoupled, and is then asked of each write.
+  std::vector<Waiting> take_older_than(Instant limit, std::size_t most, const Test& wanted);
 
   /// Whether its connection is known to have ended.
   [[nodiscard]] bool has_ended(const Waiting& batch) const;

@@ -29,6 +29,9 @@ inline constexpr std::size_t kMostBytesReadInSecond = std::size_t{16} << 20U;
 /// etcd's leader keeps every entry in memory until 30 s after it has sent a snapshot, as it does to each
 /// server that starts. So while a member holds more than this, reads get a sixteenth of their share.
 inline constexpr std::uint64_t kMostLogMemory = std::uint64_t{640} << 20U;
+/// A bad batch, or a write that leaves its train, takes far longer to plan than its weight says.
+inline constexpr std::size_t kMostRejectedInVersion = 1024;
+inline constexpr std::size_t kMostUncoupledInVersion = 4096;
 /// Keeps an entry of refusals as short. All that five servers may hold are still refused in 20 versions.
 inline constexpr std::size_t kMostOverdueInVersion = 65'536;
 

@@ -5,6 +5,7 @@
 #include "base/record/assert.h"
 #include "format/report_codec/report_lanes.h"
 #include "format/report_codec/section_codec.h"
+#include "server/sequencer/capacity.h"
 #include "server/store/sharing.h"
 
 namespace kestrel::sequencer {
@@ -20,6 +21,9 @@ bool follows(std::uint64_t sequence, std::optional<std::uint64_t> last) {
 
 Decision decision_of(const Submission& submission, publishers::Receipt receipt, const RetryTable& retries) {
   Decision decision{.origin = submission.origin, .ticket = submission.ticket, .receipt = std::move(receipt)};
+  if (decision.receipt.status == Status::kRejected && decision.receipt.code != publishers::kCommittedCode &&
+      decision.receipt.code != publishers::kConflictCode)
+    decision.channels = {};
   if (decision.receipt.code != publishers::kNoRunCode) return decision;
   RunName run = retry_key_of(*submission.batch).value().run;
   if (retries.is_self_chosen(run)) decision.ends = std::move(run);
@@ -95,7 +99,8 @@ void ProposalBuilder::decide(const Waiting& waiting, std::vector<CommandResult>*
     decision.receipt = out_of_turn(*key, last_in(key->run));
   } else {
     if (planned != nullptr) ledger_.follow(batch, *planned, planner_);
-    decision.receipt = planned != nullptr ? acknowledge(std::move(*planned)) : plan(batch);
+    decision = decision_of(submission, planned != nullptr ? acknowledge(std::move(*planned)) : plan(batch),
+                           retries_);
     if (decision.receipt.status == Status::kAcknowledged) decision.remember = enter(submission);
   }
   if (planned == nullptr) bytes_read_ += bytes_read_by(decision.receipt);
@@ -150,6 +155,7 @@ publishers::Receipt ProposalBuilder::plan(const Batch& batch) {
   try {
     return acknowledge(take(batch));
   } catch (const InputError& error) {
+    if (++rejected_ > kMostRejectedInVersion) throw store::TooMuchEffort("too many batches are bad");
     return refusal(Status::kRejected, error.what());
   }
 }

@@ -22,7 +22,8 @@ struct Decision {
 };
 
 /// Gives a submission its receipt. A self-chosen name ends at its first NORUN, so that a publisher which has
-/// started again gets no old receipt on any connection.
+/// started again gets no old receipt on any connection. A refusal that tells of no commit waits for no
+/// particular channel.
 Decision decision_of(const Submission& submission, publishers::Receipt receipt, const RetryTable& retries);
 
 struct Proposal {
@@ -110,6 +111,7 @@ class ProposalBuilder {
   std::map<RunName, std::map<std::uint64_t, std::size_t>> sequenced_;  ///< Places in `decisions_`.
   std::uint32_t position_ = 0;
   std::size_t bytes_read_ = 0;
+  std::size_t rejected_ = 0;
 };
 
 }  // namespace kestrel::sequencer

@@ -13,9 +13,12 @@ using Status = publishers::Receipt::Status;
 
 constexpr std::string_view kMightUndo = "the connection is closed, and the write might undo a later one";
 
+/// For a refusal that tells of no commit.
 Decision decide(const Waiting& batch, publishers::Receipt receipt) {
-  return {
-      .origin = batch.submission.origin, .ticket = batch.submission.ticket, .receipt = std::move(receipt)};
+  return {.origin = batch.submission.origin,
+          .ticket = batch.submission.ticket,
+          .receipt = std::move(receipt),
+          .channels = {}};
 }
 
 bool reads(const Waiting& batch) { return batch.submission.batch->commands.reads() > 0; }
@@ -260,18 +263,23 @@ Proposal Sequencer::fit(std::vector<Waiting> batches, const store::ChannelStores
 
 bool Sequencer::uncouple_where(std::vector<Waiting>& batches, const store::ChannelStores& store,
                                const std::function<bool(std::size_t)>& wanted) {
-  const std::size_t before = batches.size();
+  std::size_t uncoupled = 0;
+  std::vector<Waiting> rest;
   for (std::size_t at = 0; Waiting & batch : std::exchange(batches, {})) {
-    if (!wanted(at++) || !batch.submission.batch->is_train) {
+    if (uncoupled >= kMostUncoupledInVersion) {
+      rest.push_back(std::move(batch));
+    } else if (!wanted(at++) || !batch.submission.batch->is_train) {
       batches.push_back(std::move(batch));
-      continue;
-    }
-    for (Waiting& write : uncouple(batch)) {
-      route(write, store);
-      closed_connections_.chosen(batches.emplace_back(std::move(write)));
+    } else {
+      for (Waiting& write : uncouple(batch)) {
+        route(write, store);
+        closed_connections_.chosen(batches.emplace_back(std::move(write)));
+        ++uncoupled;
+      }
     }
   }
-  return batches.size() > before;
+  if (!rest.empty()) waiting_.put_back(std::move(rest));
+  return uncoupled > 0;
 }
 
 void Sequencer::make_room(std::vector<Waiting>& batches, const Trial& trial) {
@@ -405,11 +413,21 @@ std::string Sequencer::hindrance(ChannelSet channels, const Schema& schema,
 void Sequencer::refuse_overdue(Proposal& proposal, const store::ChannelStores& store,
                                const RetryTable& retries, const Admission& admission, Instant now) {
   std::string reason = hindrance(store.channels(), store.schema(), admission);
+  ChannelSet hindered = admission.closed.empty() ? closed_channels(admission) : ChannelSet::every();
+  hindered |= short_of_room_;
+  // Those of other channels only wait behind these, and get their turn once these have gone.
+  const auto is_overdue = [&](Waiting& batch) {
+    route(batch, store);
+    if (now - batch.arrived > kQueueWaitLimit || hindered.covers(store.channels())) return true;
+    const bool is_hindered = batch.channels.meets(hindered);
+    batch.must_uncouple = batch.submission.batch->is_train && is_hindered && !hindered.covers(batch.channels);
+    return is_hindered;
+  };
   const Duration limit = reason.empty() ? kQueueWaitLimit : kRoomWaitLimit;
   if (reason.empty()) reason = "the broadcaster is overloaded: publish more slowly";
   const std::size_t most_bytes = std::min(kMostBytesRead, admission.most_logged / 4);
   std::size_t bytes = 0;
-  for (const Waiting& batch : waiting_.take_older_than(now - limit, kMostOverdueInVersion)) {
+  for (const Waiting& batch : waiting_.take_older_than(now - limit, kMostOverdueInVersion, is_overdue)) {
     // A repeat needs no air, so it gets its first reply for as long as the entry has room for that.
     std::optional<publishers::Receipt> first;
     // While publishing is closed the log may not be trimmed, so no rows go into it.

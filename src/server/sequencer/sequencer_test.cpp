@@ -7,6 +7,7 @@
 #include "base/os/thread_pool.h"
 #include "format/report_codec/section_codec.h"
 #include "server/sequencer/timing.h"
+#include "server/store/store_builder.h"
 #include "server/store/test_support.h"
 
 namespace kestrel::sequencer {
@@ -543,6 +544,48 @@ TEST_F(SequencerTest, ARepeatInTheSameVersionDoesNotCloseTheSessionAgain) {
     submit(
         {.sequence = {{"run", number}}, .publisher_id = kQuotes, .reopens = FeedTime(number == 1 ? 1h : 0h)});
   EXPECT_EQ(sequencer.proposal(store, retries, admission, now).signs_of_life.at(kQuotes).reopens, FeedTime());
+}
+
+TEST_F(SequencerTest, AVersionPlansOnlySoManyBadWrites) {
+  Batch train{.is_train = true};
+  while (train.commands.size() < 10'000) {
+    Command tick = set_bid("absent", 1);
+    tick.may_list = false;
+    train.commands.push_back(tick);
+  }
+  last_ticket += train.commands.size();
+  submit(train);
+  commit();
+  EXPECT_LE(receipts.size(), 1024);
+  for (int version = 0; version < 100; ++version) commit();
+  EXPECT_EQ(receipts.size(), train.commands.size());
+}
+
+TEST_F(SequencerTest, OnlyARefusalThatTellsOfACommitWaitsForEveryChannel) {
+  const Command too_long{.key = "C", .fields = {{kName, std::string(kMaxRecordBytes, 'x')}}};
+  submit({.sequence = {{"run", 1}}, .commands = {too_long}});
+  const Ticket after_hole = submit_numbered(2, 1);
+  submit({.sequence = {{"run", 1}}, .spoilt = true});
+  const Proposal proposal = sequencer.proposal(store, retries, admission, now);
+  ASSERT_EQ(proposal.decisions.size(), 3);
+  for (const Decision& decision : proposal.decisions)
+    EXPECT_EQ(decision.channels.empty(), decision.ticket != after_hole) << decision.ticket;
+}
+
+TEST_F(SequencerTest, AnUnheardChannelRefusesOnlyItsOwnWritesOfATrain) {
+  const store::ChannelStores stores = store::build_stores(schema_from_json(R"({"key": "symbol",
+      "fields": [{"name": "symbol", "type": "text"}, {"name": "bid", "type": "int"}],
+      "channels": [{"name": "fx", "prefixes": ["FX:"]}]})"),
+                                                          0, nullptr, nullptr, nullptr);
+  admission.channels[1].closed = "no monitor hears the air";
+  last_ticket = 2;
+  submit({.commands = {{.key = "FX:A"}, {.key = "A"}}, .is_train = true});
+  std::vector<Status> statuses;
+  for (int version = 0; version < 50; ++version, now += 25ms) {
+    for (const Decision& decision : sequencer.proposal(stores, retries, admission, now).decisions)
+      statuses.push_back(decision.receipt.status);
+  }
+  EXPECT_THAT(statuses, testing::ElementsAre(Status::kTryAgain, Status::kAcknowledged));
 }
 
 TEST(MoveToEnd, KeepsTheOrderOfBatchesThatWriteOneKey) {

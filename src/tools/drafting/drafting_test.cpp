@@ -431,5 +431,15 @@ TEST_F(Draft, TakesAnUnusualMarkAndPenceBesidePoundsAsWritten) {
   EXPECT_THAT(notes, HasSubstr("runs from 70.5 to 12345.0"));
 }
 
+TEST_F(Draft, ReadsAFileAsTheReleaseThatMadeItsFeedDid) {
+  schema = schema_from_json(R"({"key": "symbol", "fields": [{"name": "symbol", "type": "text"},
+      {"name": "last_price", "type": "int"}, {"name": "note", "type": "text"}]})");
+  schema.import = R"({"all_rows": true})";
+  std::string rows;
+  for (int row = 10; row < 40; ++row) rows += fmt::format("S{0},{0},Paris\n", row);
+  EXPECT_THAT(created("Symbol,LastPrice,Note\n" + rows), HasSubstr("S10"));
+  EXPECT_THAT(created("Symbol,Last Price,Note\n" + rows + "TOTAL,55,\n"), HasSubstr("TOTAL"));
+}
+
 }  // namespace
 }  // namespace kestrel::drafting

@@ -74,6 +74,7 @@ SavedOptions parse_options(const std::string& text) {
   for_each_option(take_member, saved.options);
   take_member(kHeader, saved.header);
   // Schemas of 0.4.0 and before may have these. A source declares the lines that they were about.
+  if (json.value("all_rows", false) && !saved.options.footer_rows) saved.options.footer_rows = 0;
   json.erase("all_rows");
   json.erase("unit");
   if (!json.empty()) throw InputError(in_quotes(json.begin().key()) + " is not an option");

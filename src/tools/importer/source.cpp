@@ -40,6 +40,16 @@ void check_source_columns(const Source& source) {
     throw InputError("a source with no header must have a pattern for its key");
 }
 
+/// As `LastPrice` and `last_price` are.
+bool same_but_for_spaces(std::string_view one, std::string_view other) {
+  const auto joined = [](std::string_view name) {
+    std::string folded = csv::folded_name(name);
+    std::erase(folded, ' ');
+    return folded;
+  };
+  return joined(one) == joined(other) && !csv::differ_in_unit(one, other);
+}
+
 }  // namespace
 
 std::vector<std::string> Source::labels() const {
@@ -69,9 +79,12 @@ std::size_t Source::column(std::string_view label) const {
 
 std::optional<FieldIndex> field_called(const Schema& schema, std::string_view header) {
   if (const std::optional<FieldIndex> exact = schema.find(header)) return exact;
-  const auto is_alike = [&](const Field& field) { return csv::same_header(field.name, header); };
-  if (std::ranges::count_if(schema.fields, is_alike) != 1) return std::nullopt;
-  return schema.find(std::ranges::find_if(schema.fields, is_alike)->name);
+  for (const auto& are_alike : {&csv::same_header, &same_but_for_spaces}) {
+    const auto is_alike = [&](const Field& field) { return are_alike(field.name, header); };
+    if (std::ranges::count_if(schema.fields, is_alike) == 1)
+      return schema.find(std::ranges::find_if(schema.fields, is_alike)->name);
+  }
+  return std::nullopt;
 }
 
 void check_source_name(std::string_view name) {
