@@ -45,7 +45,7 @@ def test_a_data_folder_opens_with_its_checkpoint_and_its_log(stored):
 def test_a_backup_restores(stored):
     config = stored.servers[0].config
     names = ",".join(each["name"] for each in tomllib.loads(config.read_text()).get("publishers", []))
-    stored.restore(stored.folder.parent / "feed.backup", "--publishers", names)
+    stored.restore(stored.folder.parent / "feed.backup", *(["--publishers", names] if names else []))
     client = stored.start().redis()
     check_common_records(client)
     assert client.hget("K0003", "bid") == "3.00"

@@ -11,6 +11,7 @@ struct RestoreOrder {
   /// start a log of its own.
   std::vector<std::string> left_out;
   std::vector<std::string> recipients;  ///< Every server to which this restore gives a permit.
+  config::ServerList servers;  ///< The latest list that the command found, with those that are left out.
 };
 
 }  // namespace kestrel::cluster

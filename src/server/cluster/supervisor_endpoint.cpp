@@ -113,7 +113,8 @@ class Service final : public supervision::Supervision::Service {
       return request->lineage() > status_.get().lineage &&
              staging_.order({{request->lineage(), request->version()},
                              {request->left_out().begin(), request->left_out().end()},
-                             {request->recipients().begin(), request->recipients().end()}});
+                             {request->recipients().begin(), request->recipients().end()},
+                             config::decode_server_list(request->list())});
     });
   }
 

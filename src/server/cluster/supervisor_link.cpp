@@ -278,6 +278,7 @@ bool SupervisorLinks::order_restore(std::size_t server, const RestoreOrder& orde
   request.mutable_recipients()->Assign(order.recipients.begin(), order.recipients.end());
   request.set_lineage(order.state.lineage);
   request.set_version(order.state.version);
+  request.set_list(config::encode_server_list(order.servers));
   return etcd_log::call(*links_[server].stub, &Stub::OrderRestore, request, kChangeTimeout).has_value();
 }
 

@@ -144,9 +144,10 @@ void change_seats(NodeContext& node, ByteView change) {
 
 }  // namespace
 
-peers::PeerServer::Handlers peer_handlers_of(NodeContext& node, std::function<std::string()> status) {
-  const auto answer = [&node, status = std::move(status)](peers::PeerRequest request,
-                                                          ByteView arguments) -> Bytes {
+peers::PeerServer::Handlers peer_handlers_of(NodeContext& node, std::function<std::string()> status,
+                                             std::function<Bytes()> recall) {
+  const auto answer = [&node, status = std::move(status), recall = std::move(recall)](
+                          peers::PeerRequest request, ByteView arguments) -> Bytes {
     switch (request) {
       case peers::PeerRequest::kHeartbeat:
         node.take_heartbeat(peers::decode_heartbeat(arguments), os::local_now());
@@ -175,6 +176,8 @@ peers::PeerServer::Handlers peer_handlers_of(NodeContext& node, std::function<st
         return change_publishers(node, Reader(arguments));
       case peers::PeerRequest::kSeats:
         return present_seats(node, arguments.empty());
+      case peers::PeerRequest::kRecall:
+        return recall();
       case peers::PeerRequest::kChangeSeats:
         change_seats(node, arguments);
         return {};

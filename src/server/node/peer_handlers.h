@@ -5,7 +5,8 @@
 
 namespace kestrel::node {
 
-/// `status` gives this server's status as JSON.
-peers::PeerServer::Handlers peer_handlers_of(NodeContext& node, std::function<std::string()> status);
+/// `status` gives this server's status as JSON, and `recall` answers a restore.
+peers::PeerServer::Handlers peer_handlers_of(NodeContext& node, std::function<std::string()> status,
+                                             std::function<Bytes()> recall);
 
 }  // namespace kestrel::node

@@ -67,7 +67,8 @@ settings::ServerConfig with_directory(settings::ServerConfig config) {
 }  // namespace
 
 struct Server::Parts {
-  explicit Parts(settings::ServerConfig settings) : config(with_directory(std::move(settings))) {
+  Parts(settings::ServerConfig settings, Recall read_disk)
+      : config(with_directory(std::move(settings))), recall(std::move(read_disk)) {
     settings::save_peer_key(config);
     fixed_settings = settings::fixed_settings_of(config);
   }
@@ -104,6 +105,7 @@ struct Server::Parts {
   }
 
   settings::ServerConfig config;
+  Recall recall;
   settings::FixedSettings fixed_settings;
   /// As they were last read.
   std::mutex air_mutex;
@@ -115,7 +117,9 @@ struct Server::Parts {
   LatentFaults latent_faults{node, folder_lock};
   PublisherService service{node};
   resp::RespServer resp_server{resp_settings(), service};
-  peers::PeerServer peer_server{config, peer_handlers_of(node, [this] { return status::to_text(report()); })};
+  peers::PeerServer peer_server{
+      config, peer_handlers_of(
+                  node, [this] { return status::to_text(report()); }, [this] { return recall(config); })};
   status::PeerReports peer_reports{config};
   status::StatusServer status_server{
       {config.listen_host, config.self().status_port},
@@ -124,7 +128,8 @@ struct Server::Parts {
   Engine engine{connect_access()};
 };
 
-Server::Server(settings::ServerConfig config) : parts_(std::make_unique<Parts>(std::move(config))) {}
+Server::Server(settings::ServerConfig config, Recall recall)
+    : parts_(std::make_unique<Parts>(std::move(config), std::move(recall))) {}
 
 Server::~Server() = default;
 

@@ -12,8 +12,11 @@ namespace kestrel::node {
 /// Serves on threads of its own from construction to destruction.
 class Server {
  public:
+  /// Tells a restore what the disk holds.
+  using Recall = std::function<Bytes(const settings::ServerConfig&)>;
+
   /// Throws InputError if a port or the data folder is taken, or a file cannot be used.
-  explicit Server(settings::ServerConfig config);
+  Server(settings::ServerConfig config, Recall recall);
   ~Server();
 
   /// Throws whatever has made it unfit to go on, if anything has. Call it often.

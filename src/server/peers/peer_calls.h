@@ -26,6 +26,7 @@ enum class PeerRequest : std::uint8_t {
   kSeats,  ///< As all that was committed before the call leaves them. With any argument, without their rows.
   kChangeSeats,
   kAwaitSaved,  ///< Answers once enough servers hold all that was committed before the call.
+  kRecall,      ///< What its disk holds besides the records. This needs no quorum.
 };
 
 /// A PeerError ends with this if the server does not know this release's calls.

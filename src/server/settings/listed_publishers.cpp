@@ -93,6 +93,22 @@ void enter_listed(PublisherTable& table, PublisherId id, Publisher row) {
   table.rows[id] = std::move(row);
 }
 
+/// Makes a removed publisher of each that an earlier release knew, and that has no row. It may be brought
+/// back, so it gets only the rights that all its good credentials had, or all its revoked ones if none was
+/// good.
+void enter_unlisted(PublisherTable& table) {
+  std::map<std::pair<bool, std::string>, publishers::Rights> by_revocation;
+  for (const auto& [credential, known] : std::exchange(table.earlier, {})) {
+    const bool was_revoked = !table.revoked.insert(credential).second;
+    const auto [place, is_new] = by_revocation.try_emplace({was_revoked, known.publisher}, known.rights);
+    if (!is_new) place->second = publishers::common_rights(place->second, known.rights);
+  }
+  for (const auto& [whose, rights] : by_revocation) {
+    const std::string& name = whose.second;
+    table.rows.try_emplace(first_id_of(name), Publisher{.name = name, .rights = rights, .occasional = true});
+  }
+}
+
 }  // namespace
 
 ListedPublishers read_listed_publishers(const config::SettingsTable& root) {
@@ -160,11 +176,7 @@ PublisherTable with_first_publishers(PublisherTable table, const ListedPublisher
   for (const auto& [id, row] : table.rows) {
     for (const CredentialHash& hash : row.credentials) table.earlier.erase(publishers::fingerprint_of(hash));
   }
-  for (const auto& [credential, known] : std::exchange(table.earlier, {})) {
-    table.revoked.insert(credential);
-    table.rows.try_emplace(first_id_of(known.publisher),
-                           Publisher{.name = known.publisher, .rights = known.rights, .occasional = true});
-  }
+  enter_unlisted(table);
   for (const std::string& name : listed.forgotten) {
     if (table.find(name) && table.named(name).removed()) table.forget(name);
   }

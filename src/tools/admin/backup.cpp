@@ -71,6 +71,7 @@ checkpoint::Checkpoint read_backup_for_rehearsal(const std::filesystem::path& fi
   sequencer::ServerState state = sequencer::decode_server_state(backup.server_state);
   state.controls.key_serial = 0;
   state.controls.publishers = {};
+  state.silent_publishers = {};
   state.seats = {};
   backup.server_state = sequencer::encode_server_state(state);
   return backup;

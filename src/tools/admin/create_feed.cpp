@@ -11,6 +11,7 @@
 #include "server/sequencer/server_state.h"
 #include "server/settings/key_files.h"
 #include "server/settings/peer_key.h"
+#include "tools/admin/data_folder.h"
 #include "tools/admin/seat_changes.h"
 #include "tools/admin/settings_text.h"
 #include "tools/admin/unfinished_start.h"
@@ -159,6 +160,19 @@ FeedId create_feed(const fs::path& folder, NewFeed feed) {
     for (const auto& entry : fs::directory_iterator(folder)) fs::remove_all(entry);
     throw;
   }
+}
+
+fs::path root_key_beside(const fs::path& server_file) {
+  return canonical(server_file).parent_path().parent_path() / "root.key";
+}
+
+bool lies_beside_a_server(const fs::path& root_file) {
+  const FeedId feed = settings::read_root_key(root_file).feed;
+  std::error_code unlisted;
+  return std::ranges::any_of(fs::directory_iterator(fs::absolute(root_file).parent_path(), unlisted),
+                             [&](const fs::directory_entry& bundle) {
+                               return is_claimed({.feed = feed, .data_folder = bundle.path() / "data"});
+                             });
 }
 
 settings::RootKey change_root_key(const fs::path& root_file,

@@ -41,6 +41,11 @@ bool has_authority_beside(const std::filesystem::path& root_file);
 settings::TlsFiles write_certificates(const std::filesystem::path& folder,
                                       const cluster::CertifiedKey& authority, const std::string& host);
 
+/// Where `kestrel create` put the root key, for a bundle that has not been moved.
+std::filesystem::path root_key_beside(const std::filesystem::path& server_file);
+/// Whether a server has run from a bundle beside that root key. `kestrel seats prepare` marks such a file,
+/// while one that is kept elsewhere may be a copy from before that.
+bool lies_beside_a_server(const std::filesystem::path& root_file);
 /// Rewrites the file with what `change` makes of its key, and gives that.
 settings::RootKey change_root_key(const std::filesystem::path& root_file,
                                   const std::function<void(settings::RootKey&)>& change);

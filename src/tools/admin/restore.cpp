@@ -8,8 +8,6 @@
 #include "server/cluster/disk_rule.h"
 #include "server/cluster/new_lineage.h"
 #include "server/peers/part_settings.h"
-#include "server/sequencer/server_state.h"
-#include "server/settings/key_files.h"
 #include "server/status/server_reports.h"
 #include "server/uplink/highest_air.h"
 #include "tools/admin/backup.h"
@@ -41,15 +39,6 @@ bool has_certificates(const settings::ServerConfig& server) {
   return true;
 }
 
-void require_current_key(const settings::ServerConfig& server, std::uint32_t current) {
-  const std::uint32_t held = settings::read_signing_key(server).serial;
-  if (held >= current) return;
-  throw InputError(
-      fmt::format("{} holds key {}, which key {} has retired, so terminals would refuse it. Put that key, or "
-                  "a new one from `kestrel rotate-key`, in every server's bundle, and run this again",
-                  server.signing_key_file.string(), held, current));
-}
-
 std::string describe_loss(const std::optional<cluster::LogPosition>& log) {
   if (!log) return "gives up whatever its disk holds";
   return fmt::format("gives up lineage {}, which has reached version {}", log->branch, log->head);
@@ -59,17 +48,16 @@ std::string describe_loss(const std::optional<cluster::LogPosition>& log) {
 
 Restoration::Restoration(settings::ServerConfig config, const std::vector<std::string>& confirmed_off)
     : config_(std::move(config)), statuses_(config_.servers.size()) {
+  if (has_certificates(config_)) ask_servers();
   for (const std::string& name : confirmed_off) {
     if (std::ranges::count(config_.servers, name, &settings::ServerAddress::name) == 0)
       throw InputError("the feed has no server called " + name);
   }
-  if (has_certificates(config_))
-    statuses_ = links_.emplace(peers::cluster_settings_of(config_)).ask_all(cluster::kSilenceTimeout);
   cluster::ServerSet unconfirmed;
   for (std::size_t server = 0; server < statuses_.size(); ++server) {
     const std::string& name = config_.servers[server].name;
     if (statuses_[server]) {
-      answering_.push_back(server);
+      answering_.insert(name == config_.name ? answering_.begin() : answering_.end(), server);
     } else if (name != config_.name) {
       off_.set(server);
       unconfirmed[server] = std::ranges::count(confirmed_off, name) == 0;
@@ -82,6 +70,20 @@ Restoration::Restoration(settings::ServerConfig config, const std::vector<std::s
         names_of(unconfirmed), names_of(off_)));
   }
   if (is_stopped_here() && exists(config_.log_folder())) own_disk_.emplace(config_.log_folder());
+}
+
+void Restoration::ask_servers() {
+  for (config::ServerList list = config_.list();;) {
+    statuses_ = links_.emplace(peers::cluster_settings_of(config_)).ask_all(cluster::kSilenceTimeout);
+    for (const std::optional<cluster::MemberStatus>& status : statuses_) {
+      if (status && status->list.revision > list.revision) list = status->list;
+    }
+    if (list.revision == config_.servers_revision) return;
+    if (!list.holds(config_.self()))
+      throw InputError(config_.name + " has been moved or removed. Run this on one of the feed's servers");
+    config_.servers = list.servers;
+    config_.servers_revision = list.revision;
+  }
 }
 
 bool Restoration::is_stopped_here() const { return answering_.size() + off_.count() < statuses_.size(); }
@@ -105,7 +107,10 @@ bool Restoration::can_commit() {
   return std::ranges::any_of(answering_, [&](std::size_t server) { return statuses_[server]->writes; });
 }
 
-checkpoint::Checkpoint Restoration::stop_and_salvage() {
+SettledState Restoration::stop_and_salvage(Past past, const OperatorsWord& word) {
+  // A running log may be unreadable for a moment, and the servers are asked for what it holds anyway.
+  std::optional<checkpoint::Checkpoint> trial = disk_state(config_);
+  std::ignore = settle(trial ? std::move(*trial) : replay(config_, std::nullopt).state, past, word);
   for (const std::size_t server : answering_) links_.value().stand_down(server);
   for (const std::size_t server : answering_) {
     const auto has_read_its_disk = [&] {
@@ -116,12 +121,16 @@ checkpoint::Checkpoint Restoration::stop_and_salvage() {
     if (!holds_before_restart_is_late(has_read_its_disk))
       throw std::runtime_error(config_.servers[server].name + " has not read its disk. Run this again");
   }
+  return settle(salvage_stopped(), past, word);
+}
+
+checkpoint::Checkpoint Restoration::salvage_stopped() {
   const cluster::LogFolder folder(config_.log_folder(), cluster::LogFolder::Unlocked());
   std::optional<cluster::StoredLog> log = folder.best_log(cluster::LogFolder::Accept::kDamagedToo);
   const std::optional<std::size_t> holder = cluster::best_log(statuses_);
   const cluster::LogPosition best = holder ? *statuses_[*holder]->position : cluster::LogPosition();
   if (holder && (!log || !log->damage.empty() || log->position.rank() < best.rank()))
-    log = links_->read_log(*holder, {});
+    log = links_.value().read_log(*holder, {});
   Salvage found = replay(config_, log);
   for (const std::string& problem : found.problems) spdlog::warn("{}", problem);
   const cluster::Checkpointed reached{found.state.lineage, found.state.store.version()};
@@ -159,21 +168,34 @@ std::string Restoration::describe() {
   return lines;
 }
 
-std::optional<checkpoint::Checkpoint> Restoration::present_state() const {
-  // A feed or a disk that cannot be read is the usual reason for a restore.
+std::vector<Memory> Restoration::recall() const {
+  std::vector<Memory> memories;
   if (std::ranges::any_of(answering_, [&](std::size_t server) { return statuses_[server]->writes; })) {
     try {
-      return live_state(config_);
+      memories.emplace_back(memory_of(live_state(config_))).is_live = true;
     } catch (const std::runtime_error& error) {
       spdlog::warn("{}", error.what());
     }
   }
-  try {
-    const cluster::LogFolder folder(config_.log_folder(), cluster::LogFolder::Unlocked());
-    return replay(config_, folder.best_log(cluster::LogFolder::Accept::kDamagedToo)).state;
-  } catch (const std::runtime_error&) {
-    return std::nullopt;
+  const bool has_live_state = !memories.empty();
+  for (const std::size_t server : answering_) {
+    if (has_live_state && statuses_[server]->writes) continue;
+    if (auto memory = recall_from(config_, config_.servers[server])) memories.push_back(std::move(*memory));
   }
+  if (const auto own = is_stopped_here() ? disk_state(config_) : std::nullopt)
+    memories.push_back(memory_of(*own));
+  return memories;
+}
+
+SettledState Restoration::settle(checkpoint::Checkpoint state, Past past, OperatorsWord word) {
+  if (word.heard.key_serial == 0 && past != Past::kWhole) {
+    throw InputError(
+        "the signing key may have changed since that state. Give the feed's root.key as --root, or its "
+        "`last_serial` as --key-serial");
+  }
+  word.heard.key_serial = std::max(word.heard.key_serial, uplink::read_highest_air(config_).key_serial);
+  if (!memories_) memories_ = recall();
+  return settle_authority(config_, std::move(state), past, *memories_, word);
 }
 
 Lineage Restoration::highest_known(std::uint32_t key_serial) {
@@ -197,34 +219,22 @@ Lineage Restoration::highest_known(std::uint32_t key_serial) {
   return heard.key_serial >= key_serial ? std::max(known, heard.lineage) : known;
 }
 
-Lineage Restoration::begin(checkpoint::Checkpoint state, const peers::AirRank& heard) {
-  sequencer::ServerState server_state = sequencer::decode_server_state(state.server_state);
-  std::uint32_t& key_serial = server_state.controls.key_serial;
-  key_serial = std::max({key_serial, heard.key_serial, uplink::read_highest_air(config_).key_serial});
-  require_current_key(config_, key_serial);
-  // Receipts from the old history must not answer retries in the new one.
-  server_state.retries = {};
-  server_state.silence.doubt_all(server_state.controls.publishers);
-  server_state.starts_lineage = true;
-  state.server_state = sequencer::encode_server_state(server_state);
-  state.lineage = cluster::lineage_after(std::max({heard.lineage, state.lineage, highest_known(key_serial)}),
-                                         os::wall_now());
-
+Lineage Restoration::begin(SettledState& settled) {
+  checkpoint::Checkpoint state = std::move(settled.state);
+  const peers::AirRank& heard = settled.heard;
+  state.lineage = cluster::lineage_after(
+      std::max({heard.lineage, state.lineage, highest_known(heard.key_serial)}), os::wall_now());
   stage(state);
-  cluster::RestoreOrder order{{state.lineage, state.store.version()}, left_out_};
+  cluster::RestoreOrder order{{state.lineage, state.store.version()}, left_out_, {}, config_.list()};
   for (const std::size_t server : answering_) order.recipients.push_back(config_.servers[server].name);
   // If the others can go on alone, a permit on a stopped disk could only grow old.
   if (!majority_answers() && is_stopped_here()) {
     if (!own_disk_) own_disk_.emplace(config_.log_folder());
     order.recipients.push_back(config_.name);
+    keep_later_list(config_, order.servers);
     start_lineage(config_, state, order.recipients);
   }
-  cluster::ServerSet missed;
-  for (const std::size_t server : answering_) missed[server] = !links_.value().order_restore(server, order);
-  if (missed.any()) {
-    throw std::runtime_error(fmt::format(
-        "{} did not confirm the restore, though others may have begun it. Run this again", names_of(missed)));
-  }
+  deliver(order);
   // An earlier restore's permit would keep this server out.
   if (majority_answers() && own_disk_) own_disk_->drop_permit();
   own_disk_.reset();
@@ -250,14 +260,36 @@ void Restoration::stage(const checkpoint::Checkpoint& state) {
   }
 }
 
+/// This server takes its order first. So if the command is cut short, a second run here finds the new state.
+void Restoration::deliver(const cluster::RestoreOrder& order) {
+  if (answering_.empty()) return;
+  cluster::ServerSet missed;
+  for (const std::size_t server : answering_) missed[server] = !links_.value().order_restore(server, order);
+  // A server keeps the order only in memory, until it has stopped and given its disk the permit.
+  if (missed.none() && holds_before_restart_is_late([&] {
+        missed = yet_to_take(order.state.lineage, links_.value().ask_all());
+        return missed.none();
+      }))
+    return;
+  throw std::runtime_error(fmt::format(
+      "{} did not confirm the restore, though others may have begun it. Run this again", names_of(missed)));
+}
+
+cluster::ServerSet Restoration::yet_to_take(Lineage lineage, const cluster::MemberStatuses& now) const {
+  cluster::ServerSet late;
+  for (const std::size_t server : answering_) {
+    const Lineage held = now[server].value_or(cluster::MemberStatus()).lineage;
+    if (held > lineage)
+      throw std::runtime_error("a later restore has taken the place of this one: see `kestrel status`");
+    late[server] = held < lineage;
+  }
+  return late;
+}
+
 void Restoration::await_quorum(Lineage lineage) {
   const bool opened = holds_before_restart_is_late([&] {
     const cluster::MemberStatuses now = links_.value().ask_all();
-    if (std::ranges::any_of(
-            answering_, [&](std::size_t server) { return now[server] && now[server]->lineage > lineage; }))
-      throw std::runtime_error("a later restore has taken the place of this one: see `kestrel status`");
-    const auto has_begun = [&](std::size_t server) { return now[server] && now[server]->lineage == lineage; };
-    if (!std::ranges::all_of(answering_, has_begun)) return false;
+    if (yet_to_take(lineage, now).any()) return false;
     for (std::size_t absent = 0; absent < now.size(); ++absent) {
       if (statuses_[absent] || now[absent] || !left_out_.empty()) continue;
       for (const std::size_t server : answering_) links_->excuse(server, absent);

@@ -1,54 +1,62 @@
 // Begins a new history from a backup or from a salvaged disk. It replaces only the logs that it reaches.
 #pragma once
 
-#include "server/checkpoint/checkpoint.h"
 #include "server/cluster/log_folder.h"
 #include "server/cluster/supervisor_link.h"
-#include "server/peers/air_rank.h"
-#include "server/settings/server_config.h"
+#include "tools/admin/authority.h"
 
 namespace kestrel::admin {
 
 class Restoration {
  public:
-  /// Asks every server, and changes nothing. The one whose settings these are may be stopped, and is then
-  /// kept from starting. Throws InputError if another is silent and not among `confirmed_off`.
+  /// Asks every server of the latest list that any of them knows, and changes nothing. The one whose settings
+  /// these are may be stopped, and is then kept from starting. Throws InputError if another is silent and not
+  /// among `confirmed_off`.
   Restoration(settings::ServerConfig config, const std::vector<std::string>& confirmed_off);
 
+  /// With that list.
+  [[nodiscard]] const settings::ServerConfig& config() const { return config_; }
   /// As the servers last answered.
   [[nodiscard]] const cluster::MemberStatuses& statuses() const { return statuses_; }
   /// Whether any server can commit just now.
   [[nodiscard]] bool can_commit();
   /// Stops the log on every server that answers, until that server starts again. Gives the newest state that
-  /// their disks hold. Throws InputError if that takes another server's checkpoint.
-  [[nodiscard]] checkpoint::Checkpoint stop_and_salvage();
+  /// their disks hold. Throws InputError if that takes another server's checkpoint. Whatever `settle` would
+  /// refuse is refused before the stop.
+  [[nodiscard]] SettledState stop_and_salvage(Past past, const OperatorsWord& word);
   /// The servers that answer will go on as if there were no others, for as long as their processes run.
   void leave_out_the_silent();
 
   /// A line for each server, which says what it will give up.
   [[nodiscard]] std::string describe();
-  /// What the running feed holds, or else this server's disk, if either can be read.
-  [[nodiscard]] std::optional<checkpoint::Checkpoint> present_state() const;
 
-  /// Gives the servers `state` under a new lineage, and gives that lineage. `heard` is what terminals may
-  /// have heard though no server knows of it. Throws InputError, with nothing changed, if the signing key is
-  /// retired. Any other error says what has changed.
-  Lineage begin(checkpoint::Checkpoint state, const peers::AirRank& heard);
+  /// Adds to `state` what every server that answers knows, as `settle_authority` does. Changes nothing.
+  [[nodiscard]] SettledState settle(checkpoint::Checkpoint state, Past past, OperatorsWord word);
+
+  /// Gives the servers that state under a new lineage, and gives that lineage once it is on their disks. An
+  /// InputError leaves everything unchanged. Any other error says what has changed.
+  Lineage begin(SettledState& settled);
   /// Waits for the feed to go on, if enough servers run. Gives lines that say what is left to do.
   [[nodiscard]] std::string finish(Lineage lineage);
 
  private:
+  void ask_servers();
+  [[nodiscard]] std::vector<Memory> recall() const;
+  [[nodiscard]] checkpoint::Checkpoint salvage_stopped();
   [[nodiscard]] bool is_stopped_here() const;
   [[nodiscard]] bool majority_answers() const;
   [[nodiscard]] std::string names_of(cluster::ServerSet servers) const;
   [[nodiscard]] Lineage highest_known(std::uint32_t key_serial);
   void stage(const checkpoint::Checkpoint& state);
+  void deliver(const cluster::RestoreOrder& order);
+  [[nodiscard]] cluster::ServerSet yet_to_take(Lineage lineage, const cluster::MemberStatuses& now) const;
   void await_quorum(Lineage lineage);
 
   settings::ServerConfig config_;
   std::optional<cluster::SupervisorLinks> links_;  ///< Empty while the bundle has no certificates.
   cluster::MemberStatuses statuses_;
-  std::vector<std::size_t> answering_;
+  std::vector<std::size_t> answering_;  ///< This server comes first.
+  std::optional<std::vector<Memory>> memories_;
   std::vector<std::string> left_out_;
   cluster::ServerSet off_;                      ///< Without this server.
   std::optional<cluster::LogFolder> own_disk_;  ///< If this server is stopped, and has a log folder.

@@ -51,6 +51,21 @@ PublisherTable with_listed_publishers(const PublisherTable& table, const setting
   return entered;
 }
 
+/// Those that could write in a state from before publishers were in the log, and whom the settings no longer
+/// list. Only the settings had their credentials and deadlines.
+std::set<std::string> unlisted_publishers(const PublisherTable& table, const settings::ServerConfig& server) {
+  std::set<std::string> names;
+  if (table.revision > 0) return names;
+  const PublisherTable entered = with_listed_publishers(table, server);
+  for (const auto& [credential, known] : table.earlier) {
+    if (!table.revoked.contains(credential) && entered.find(known.publisher) &&
+        std::ranges::count(server.publishers.sections, known.publisher, &settings::PublisherConfig::name) ==
+            0)
+      names.insert(known.publisher);
+  }
+  return names;
+}
+
 std::vector<std::string> names_with_credentials(const PublisherTable& table) {
   std::vector<std::string> names;
   for (const auto& [id, publisher] : table.rows) {
@@ -71,10 +86,10 @@ void keep_only(PublisherTable& table, const std::string& name, const publishers:
 
 }  // namespace
 
-void keep_revocations(const checkpoint::Checkpoint& present, checkpoint::Checkpoint& backup) {
-  sequencer::ServerState state = sequencer::decode_server_state(backup.server_state);
+void keep_revocations(const Memory& present, Memory& backup) {
+  sequencer::ServerState& state = backup.state;
   PublisherTable& table = state.controls.publishers;
-  const sequencer::ServerState known = sequencer::decode_server_state(present.server_state);
+  const sequencer::ServerState& known = present.state;
   PublisherTable other = known.controls.publishers;
   // Revisions of two histories cannot be compared, and the later history has what the operator did last.
   const bool is_later =
@@ -92,39 +107,49 @@ void keep_revocations(const checkpoint::Checkpoint& present, checkpoint::Checkpo
       return table.revoked.contains(publishers::fingerprint_of(credential));
     });
   }
-  backup.server_state = sequencer::encode_server_state(state);
 }
 
-SettledPublishers settle_credentials(const settings::ServerConfig& server, checkpoint::Checkpoint& backup,
+SettledPublishers settle_credentials(const settings::ServerConfig& server, PublisherTable& table,
                                      const std::optional<std::vector<std::string>>& confirmed) {
-  sequencer::ServerState state = sequencer::decode_server_state(backup.server_state);
-  PublisherTable& table = state.controls.publishers;
   const std::set<publishers::Fingerprint> revoked = table.revoked;
+  const std::set<std::string> unlisted = unlisted_publishers(table, server);
   if (table.revision == 0) table = with_listed_publishers(table, server);
-  if (const std::vector<std::string> names = names_with_credentials(table); !confirmed && !names.empty()) {
+  if (confirmed && table.is_open()) table.revision = 1;
+  std::vector<std::string> names = names_with_credentials(table);
+  for (const std::string& name : unlisted) {
+    names.push_back(name + "=FILE");
+    table.named(name).occasional = false;
+  }
+  if (!confirmed && !names.empty()) {
     throw InputError(fmt::format(
         "a credential or rights may have been withdrawn since this state was saved. Name the publishers that "
         "have lost neither, as in --publishers {}. Write NAME=FILE for one whose credential has changed. The "
         "others will be removed",
         fmt::join(names, ",")));
   }
+  SettledPublishers settled;
   std::set<std::string> kept;
   for (const std::string& word : confirmed.value_or(std::vector<std::string>())) {
     if (word.empty()) continue;
     const std::string name = word.substr(0, word.find('='));
     kept.insert(table.named(name).name);
+    if (unlisted.contains(name)) {
+      if (name == word) {
+        throw InputError(fmt::format(
+            "neither this state nor the settings have the credential of {0}: write {0}=FILE", name));
+      }
+      settled.with_default_deadline.push_back(name);
+    }
     if (name == word) continue;
     const std::string credential = settings::read_credential(word.substr(name.size() + 1));
     keep_only(table, name, publishers::hash_of(server.feed, credential), revoked);
   }
-  SettledPublishers settled;
   for (const auto& [id, publisher] : table.rows) {
     if (!kept.contains(publisher.name)) table.revoke_credentials(publisher.name);
     if (publisher.removed()) settled.revoked.push_back(publisher.name);
   }
   settled.good = names_with_credentials(table);
   std::ranges::sort(settled.revoked);
-  backup.server_state = sequencer::encode_server_state(state);
   return settled;
 }
 

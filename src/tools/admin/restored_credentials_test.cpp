@@ -17,20 +17,18 @@ PublisherTable earlier_table(const Rights& rights) {
   return {.earlier = {{publishers::fingerprint_of(kQuotesSecret), {"quotes", rights}}}};
 }
 
-checkpoint::Checkpoint state_with(const PublisherTable& table) {
-  checkpoint::Checkpoint state{.store = store::Store(Schema{.fields = {{"key"}}})};
-  sequencer::ServerState server_state;
-  server_state.controls.publishers = table;
-  state.server_state = sequencer::encode_server_state(server_state);
-  return state;
+Memory state_with(const PublisherTable& table) {
+  Memory memory;
+  memory.state.controls.publishers = table;
+  return memory;
 }
 
 PublisherTable restored_table(const PublisherTable& backup, const std::optional<PublisherTable>& present,
                               const settings::ListedPublishers& listed, const std::string& confirmed) {
-  checkpoint::Checkpoint state = state_with(backup);
+  Memory state = state_with(backup);
   if (present) keep_revocations(state_with(*present), state);
-  settle_credentials({.publishers = listed}, state, std::vector{confirmed});
-  return sequencer::decode_server_state(state.server_state).controls.publishers;
+  settle_credentials({.publishers = listed}, state.state.controls.publishers, std::vector{confirmed});
+  return state.state.controls.publishers;
 }
 
 Rights restored_rights(const Rights& backup, const std::optional<Rights>& disk, const Rights& listed) {
@@ -62,6 +60,24 @@ TEST(EarlierBackup, NamesAgainAPublisherThatWasForgottenSince) {
   EXPECT_TRUE(restored_table(earlier_table({}), std::nullopt, {.forgotten = {"quotes"}}, "")
                   .named("quotes")
                   .removed());
+}
+
+TEST(EarlierBackup, GivesAnUnlistedPublisherTheRightsOfItsGoodCredentialAndADeadline) {
+  const Rights narrow{{"US."}, {"bid"}};
+  PublisherTable backup = earlier_table(narrow);
+  backup.revoked = {0, UINT64_MAX};
+  for (const publishers::Fingerprint old : backup.revoked) backup.earlier[old] = {"quotes", {}};
+  const publishers::Publisher restored = restored_table(backup, std::nullopt, {}, "").named("quotes");
+  EXPECT_EQ(restored.rights, narrow);
+  EXPECT_FALSE(restored.occasional);
+}
+
+TEST(EarlierBackup, IsRefusedIfANamedPublishersCredentialIsUnknown) {
+  EXPECT_THROW(restored_table(earlier_table({}), std::nullopt, {}, "quotes"), InputError);
+}
+
+TEST(RestoredPublishers, MustLogInIfTheOperatorKeepsNone) {
+  EXPECT_FALSE(restored_table({}, std::nullopt, {}, "").is_open());
 }
 
 TEST(RestoredPublishers, IncludeAForgottenOneWhoseNameAnotherHasTaken) {

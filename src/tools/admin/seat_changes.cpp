@@ -2,10 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "base/os/clock.h"
-#include "server/seats/air_cipher.h"
-#include "server/sequencer/server_state.h"
-#include "tools/admin/seat_list.h"
+#include <algorithm>
 
 namespace kestrel::admin {
 
@@ -39,33 +36,23 @@ SeatDifference compare_seats(const seats::SeatState& state, std::span<const seat
   return difference;
 }
 
-std::string restore_seats(const settings::ServerConfig& config, const std::filesystem::path& list,
-                          const std::optional<settings::RootKey>& root, const checkpoint::Checkpoint* present,
-                          checkpoint::Checkpoint& state) {
-  sequencer::ServerState restored = sequencer::decode_server_state(state.server_state);
-  const seats::SeatState later =
-      present != nullptr ? sequencer::decode_server_state(present->server_state).seats : seats::SeatState();
-  const seats::SeatState& known = later.exists() ? later : restored.seats;
-  seats::SeatChange change = new_seat_change(config);
-  if (root && root->has_seats) change.master = seats_master(*root);
-  if (known.exists()) change.master = known.master;
-  if (!change.master && list.empty()) return {};
-  if (!change.master) {
-    throw InputError(
-        "neither that state nor these servers have seats, so the feed would air in the clear. To accept that "
-        "until you have run `kestrel seats prepare`, `apply` and `encrypt`, leave out --seats");
+void require_confirmed_returns(const seats::SeatState& state, std::span<const seats::Grant> wanted,
+                               std::size_t confirmed) {
+  constexpr std::size_t kMostNamed = 10;
+  std::vector<seats::Seat> returning;
+  for (const seats::SeatRow& row : state.rows()) {
+    if (row.gained_at == 0 || !row.grant.channels.empty()) continue;
+    const auto grant = std::ranges::lower_bound(wanted, row.grant.seat, {}, &seats::Grant::seat);
+    if (grant != wanted.end() && grant->seat == row.grant.seat && !grant->channels.empty())
+      returning.push_back(grant->seat);
   }
-  if (list.empty())
-    throw InputError(
-        "seats may have been cut off since that state. Give the current list of seats as --seats");
-  change.encrypts = later.is_encrypting() || restored.seats.is_encrypting();
-  change.grants = read_seat_list(csv::unpacked_file(list), state.store.schema().channels);
-  restored.seats = seats::first_seat_state(change, os::wall_now());
-  state.server_state = sequencer::encode_server_state(restored);
-  if (!change.encrypts)
-    return "THE AIR IS CLEAR, as in that state. If it was encrypted since, run `kestrel seats encrypt`.\n";
-  return fmt::format("The {} seats get new keys, which air in about {:.0f} s.\n", change.grants.size(),
-                     seconds(seats::turn_of_all_seats(restored.seats)));
+  const std::size_t count = returning.size();
+  if (count <= confirmed) return;
+  returning.resize(std::min(count, kMostNamed));
+  throw InputError(fmt::format(
+      "the list has numbers that were cut off, whose old files would work again: {}{}. Nothing has been "
+      "changed. Give a new customer a new number. If the same customers are back, add --confirm-returns {}",
+      fmt::join(returning, ", "), count > kMostNamed ? " and others" : "", count));
 }
 
 }  // namespace kestrel::admin

@@ -1,7 +1,6 @@
 // Turns what the operator asks for into a change of the seats. Failures throw InputError.
 #pragma once
 
-#include "server/checkpoint/checkpoint.h"
 #include "server/seats/seat_state.h"
 #include "server/settings/key_files.h"
 
@@ -21,10 +20,9 @@ struct SeatDifference {
 /// What makes `wanted` the whole list. A seat that it leaves out is cut off.
 SeatDifference compare_seats(const seats::SeatState& state, std::span<const seats::Grant> wanted);
 
-/// Gives a state that may have lost changes the seats of `list`, and secrets that no seat has had. It demands
-/// the list if that state, `present` or `root` has seats. Gives lines for the operator.
-std::string restore_seats(const settings::ServerConfig& config, const std::filesystem::path& list,
-                          const std::optional<settings::RootKey>& root, const checkpoint::Checkpoint* present,
-                          checkpoint::Checkpoint& state);
+/// An old file would work again. So this throws InputError if `wanted` gives channels to more than
+/// `confirmed` numbers that have had some, and have been cut off.
+void require_confirmed_returns(const seats::SeatState& state, std::span<const seats::Grant> wanted,
+                               std::size_t confirmed);
 
 }  // namespace kestrel::admin

@@ -46,6 +46,11 @@ void start_staged_lineage(const settings::ServerConfig& server, const cluster::R
   });
 }
 
+void keep_later_list(const settings::ServerConfig& server, const config::ServerList& list) {
+  if (list.revision > config::read_server_list(server.server_list_file()).revision)
+    config::write_server_list(server.server_list_file(), list);
+}
+
 std::optional<Lineage> unfinished_lineage(const settings::ServerConfig& server) {
   if (!exists(note_of(server))) return std::nullopt;
   try {

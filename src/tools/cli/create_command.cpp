@@ -25,6 +25,7 @@ struct Create {
   bool print_settings = false;
   bool tls = false;
   bool encrypted = false;
+  bool clear_air = false;
   admin::Predecessor predecessor;
   admin::FeedOptions options;
   MarketFlags market_flags;
@@ -66,6 +67,21 @@ struct Create {
         "A lineage that terminals have heard, if this machine's clock is behind it")
         ->check(CLI::Range(Lineage{0}, Lineage{1} << 62U))
         ->needs(root);
+    app.add_flag("--clear-air", clear_air, "You vouch that the feed has never been encrypted")
+        ->group("Rebuilding a feed")
+        ->needs(root)
+        ->excludes("--encrypted");
+  }
+
+  [[nodiscard]] bool must_encrypt() const {
+    if (encrypted || predecessor.root_file.empty()) return encrypted;
+    const bool has_seats = settings::read_root_key(predecessor.root_file).has_seats;
+    if (has_seats && clear_air)
+      throw InputError("the rebuild of a feed with seats is encrypted: leave out --clear-air");
+    if (has_seats || clear_air || admin::lies_beside_a_server(predecessor.root_file)) return has_seats;
+    throw InputError(
+        "this root.key may be a copy from before the feed was encrypted. If the feed has seats, add "
+        "--encrypted. If not, add --clear-air");
   }
 
   std::vector<CLI::Option*> declare_settings(CLI::App& app) {
@@ -112,17 +128,17 @@ struct Create {
     if (folder.empty() || market_flags.schema_file.empty())
       throw InputError("a folder and --schema are required");
     admin::check_unused(folder);
+    const bool encrypts = must_encrypt();
     // A bad file is refused here, and not when a server starts.
     if (!popularity_file.empty()) uplink::read_popular_keys(popularity_file, 1);
     loads::LoadState loads;
     admin::NewFeed feed{text, settings, initial_store(settings.air.settings, loads), std::nullopt,
                         tls || !settings.on_loopback()};
     feed.loads = std::move(loads);
-    feed.encrypted = encrypted;
+    feed.encrypted = encrypts;
     if (!popularity_file.empty()) feed.popularity_file = popularity_file;
     if (!predecessor.root_file.empty()) {
       feed.predecessor = predecessor;
-      feed.encrypted = encrypted || settings::read_root_key(predecessor.root_file).has_seats;
       feed.tls = feed.tls || admin::has_authority_beside(predecessor.root_file);
     }
     const std::size_t records = feed.store.record_count();

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "tools/admin/restored_credentials.h"
+#include "tools/admin/create_feed.h"
 
 namespace kestrel::cli {
 
@@ -14,49 +14,36 @@ void LineageFlags::declare(CLI::App& app) {
   CLI::Option* root = app.add_option(
       "--root", root_file_,
       "The feed's root.key, which records the current signing key. By default, the one beside the bundle");
-  app.add_option("--key-serial", heard_.key_serial,
+  app.add_option("--key-serial", word_.heard.key_serial,
                  "The `last_serial` in root.key, if that file is kept elsewhere")
       ->check(CLI::Range(1U, UINT32_MAX))
       ->excludes(root);
-  app.add_option("--above-lineage", heard_.lineage,
+  app.add_option("--above-lineage", word_.heard.lineage,
                  "A lineage that terminals have heard, if this machine's clock is behind it")
       ->check(CLI::Range(Lineage{0}, Lineage{1} << 62U));
   app.add_option_function<std::vector<std::string>>(
-         "--publishers", [this](const std::vector<std::string>& names) { publishers_ = names; },
+         "--publishers", [this](const std::vector<std::string>& names) { word_.publishers = names; },
          "Those whose credentials are still good, or NAME=FILE for a changed one. The rest are removed")
       ->delimiter(',')
       ->allow_extra_args(false);
+  app.add_option("--seats", word_.seat_list, "The current list of seats, if the feed has any");
+  app.add_option("--confirm-returns", word_.confirmed_returns,
+                 "Let this many seats that were cut off come back");
+  app.add_flag("--clear-air", word_.clear_air, "You vouch that the feed has never been encrypted");
 }
 
-void LineageFlags::declare_seats(CLI::App& app) {
-  app.add_option("--seats", seat_list_, "The current list of seats, if the feed has any");
-}
-
-std::string LineageFlags::settle_credentials(const settings::ServerConfig& config,
-                                             checkpoint::Checkpoint& state) const {
-  const admin::SettledPublishers settled = admin::settle_credentials(config, state, publishers_);
-  const auto line = [](std::string_view fate, const std::vector<std::string>& those) {
-    if (those.empty()) return std::string();
-    return fmt::format("These publishers' credentials {}: {}\n", fate, fmt::join(those, ", "));
-  };
-  return line("stay good", settled.good) + line("are revoked, so they need new ones", settled.revoked);
-}
-
-std::optional<settings::RootKey> LineageFlags::root_key(const settings::ServerConfig& config,
-                                                        const std::filesystem::path& config_file) const {
-  if (heard_.key_serial != 0) return std::nullopt;
-  const std::filesystem::path beside = canonical(config_file).parent_path().parent_path() / "root.key";
-  if (root_file_.empty() && !exists(beside)) return std::nullopt;
+admin::OperatorsWord LineageFlags::word(const settings::ServerConfig& config,
+                                        const std::filesystem::path& config_file) const {
+  const std::filesystem::path beside = admin::root_key_beside(config_file);
+  if (word_.heard.key_serial != 0 || (root_file_.empty() && !exists(beside))) return word_;
   const std::filesystem::path file = root_file_.empty() ? beside : root_file_;
-  settings::RootKey root = settings::read_root_key(file);
+  const settings::RootKey root = settings::read_root_key(file);
   if (root.feed != config.feed) throw InputError(file.string() + " is the root key of another feed");
-  return root;
-}
-
-peers::AirRank LineageFlags::heard(const settings::ServerConfig& config,
-                                   const std::filesystem::path& config_file) const {
-  const std::optional<settings::RootKey> root = root_key(config, config_file);
-  return root ? peers::AirRank{root->last_serial, heard_.lineage} : heard_;
+  admin::OperatorsWord word = word_;
+  word.root = root;
+  word.root_is_in_service = (exists(beside) && equivalent(file, beside)) || admin::lies_beside_a_server(file);
+  word.heard.key_serial = root.last_serial;
+  return word;
 }
 
 }  // namespace kestrel::cli

@@ -269,6 +269,7 @@ struct PublisherCommand {
     }
     if (!random) return;
     std::filesystem::rename(unsettled, file);
+    os::sync_folder(absolute(file).parent_path());
     fmt::print("The credential is in {}\n", file.string());
   }
 };

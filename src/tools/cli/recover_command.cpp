@@ -8,7 +8,6 @@
 #include "tools/admin/data_folder.h"
 #include "tools/admin/restore.h"
 #include "tools/admin/salvage.h"
-#include "tools/admin/seat_changes.h"
 #include "tools/cli/lineage_flags.h"
 #include "tools/cli/subcommand.h"
 
@@ -21,6 +20,11 @@ bool holds_more(const cluster::LogPosition& other, const admin::Salvage& found) 
   const bool ends_as_its_log = found.log_is_sound && found.log->head == version;
   if (ends_as_its_log) return other.rank() > found.log->rank();
   return std::pair(other.branch, other.head) > std::pair(found.state.lineage, version);
+}
+
+void require_no_quorum(const cluster::Roster& roster) {
+  if (roster.has_quorum())
+    throw InputError("the servers have a quorum, so there is nothing to recover. Start any that is stopped");
 }
 
 /// Recovery discards every other log, so it must not pass over a better one, or over a later checkpoint.
@@ -85,17 +89,13 @@ struct Recover {
     app.add_option("--accept-loss-after", accepted,
                    "Go ahead, from the version that a run without this names");
     flags.declare(app);
-    flags.declare_seats(app);
   }
 
   [[nodiscard]] int run() const {
     const settings::ServerConfig config = settings::load_server_config(file);
     admin::check_data_folder(config);
     const cluster::Roster roster(peers::cluster_settings_of(config));
-    if (roster.has_quorum()) {
-      throw InputError(
-          "the servers have a quorum, so there is nothing to recover. Start any that is stopped");
-    }
+    require_no_quorum(roster);
     admin::Salvage found = admin::salvage(config);
     check_others(config, roster, found);
     describe_salvage(config, found);
@@ -107,11 +107,15 @@ struct Recover {
       return 1;
     }
     admin::Restoration restoration(config, flags.confirmed_off());
-    const std::string publishers = flags.settle_credentials(config, found.state);
-    const std::string seats =
-        admin::restore_seats(config, flags.seat_list(), flags.root_key(config, file), nullptr, found.state);
-    const Lineage lineage = restoration.begin(std::move(found.state), flags.heard(config, file));
-    fmt::print("Recovered as lineage {}.\n{}{}", lineage, publishers, seats);
+    if (const settings::ServerConfig& later = restoration.config(); later.list() != config.list()) {
+      const cluster::Roster all(peers::cluster_settings_of(later));
+      require_no_quorum(all);
+      check_others(later, all, found);
+    }
+    admin::SettledState settled =
+        restoration.settle(std::move(found.state), admin::Past::kMayBeLost, flags.word(config, file));
+    const Lineage lineage = restoration.begin(settled);
+    fmt::print("Recovered as lineage {}.\n{}", lineage, settled.lines);
     fmt::print("{}", restoration.finish(lineage));
     return 0;
   }

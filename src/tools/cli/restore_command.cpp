@@ -4,8 +4,6 @@
 #include "tools/admin/backup.h"
 #include "tools/admin/data_folder.h"
 #include "tools/admin/restore.h"
-#include "tools/admin/restored_credentials.h"
-#include "tools/admin/seat_changes.h"
 #include "tools/cli/lineage_flags.h"
 #include "tools/cli/subcommand.h"
 
@@ -23,7 +21,6 @@ struct Restore {
     app.add_option("--config", config_file, "The server.toml of the server on this machine")->required();
     app.add_option("backup", backup_file, "A file that `kestrel backup` wrote")->required();
     flags.declare(app);
-    flags.declare_seats(app);
     app.add_flag("--rehearsal", rehearsal, "Restore another feed's backup, under this feed's id and keys");
     app.add_flag("--dry-run", dry_run, "Say what each server would give up, and change nothing");
     app.footer("It acts at once on every server that runs. All updates after the backup are discarded.");
@@ -34,30 +31,19 @@ struct Restore {
     admin::check_data_folder(config);
     checkpoint::Checkpoint backup =
         (rehearsal ? admin::read_backup_for_rehearsal : admin::read_backup)(backup_file, config.feed);
-    peers::AirRank heard = flags.heard(config, config_file);
-    if (heard.key_serial == 0) {
-      throw InputError(
-          "a backup cannot know whether the signing key has changed since. Give the feed's root.key as "
-          "--root, or "
-          "its `last_serial` as --key-serial");
-    }
-    admin::Restoration restoration(config, flags.confirmed_off());
-    std::optional<checkpoint::Checkpoint> present = restoration.present_state();
-    if (present) admin::keep_revocations(*present, backup);
-    std::string accepted =
-        admin::restore_seats(config, flags.seat_list(), flags.root_key(config, config_file),
-                             present ? &*present : nullptr, backup);
-    present.reset();
-    if (!rehearsal) accepted += flags.settle_credentials(config, backup);
+    const admin::OperatorsWord word = flags.word(config, config_file);
     const std::string held =
         fmt::format("{} records at version {}", backup.store.record_count(), backup.store.version());
+    admin::Restoration restoration(config, flags.confirmed_off());
+    admin::SettledState settled = restoration.settle(
+        std::move(backup), rehearsal ? admin::Past::kOfAnotherFeed : admin::Past::kMayBeLost, word);
     fmt::print("{}", restoration.describe());
     if (dry_run) {
-      fmt::print("The backup holds {}. Nothing has been changed.\n", held);
+      fmt::print("{}The backup holds {}. Nothing has been changed.\n", settled.lines, held);
       return 0;
     }
-    const Lineage lineage = restoration.begin(std::move(backup), heard);
-    fmt::print("Restored {}, as lineage {}. Later updates are gone.\n{}", held, lineage, accepted);
+    const Lineage lineage = restoration.begin(settled);
+    fmt::print("Restored {}, as lineage {}. Later updates are gone.\n{}", held, lineage, settled.lines);
     fmt::print("{}", restoration.finish(lineage));
     return 0;
   }

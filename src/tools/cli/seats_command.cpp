@@ -27,6 +27,7 @@ struct Seats {
   std::filesystem::path folder;
   std::vector<seats::Seat> numbers;
   std::size_t confirmed_cut_offs = 0;
+  std::size_t confirmed_returns = 0;
   bool no_wait = false;
   void (Seats::*action)(const settings::ServerConfig&) const = nullptr;
 
@@ -43,6 +44,8 @@ struct Seats {
     CLI::App* applying = add("apply", &Seats::apply, "Commit the whole list of seats. Any other is cut off");
     applying->add_option("list", list_file, "A CSV file of seat, channels and last_day")->required();
     applying->add_option("--confirm-cut-offs", confirmed_cut_offs, "Let this many seats lose channels");
+    applying->add_option("--confirm-returns", confirmed_returns,
+                         "Let this many seats that were cut off come back");
     CLI::App* issuing = add("issue", &Seats::issue, "Write the files of some seats");
     issuing->add_option("seats", numbers, "Their numbers")
         ->required()
@@ -54,17 +57,23 @@ struct Seats {
   }
 
   void prepare(const settings::ServerConfig& config) const {
-    const settings::RootKey root = admin::change_root_key(root_file, [&](settings::RootKey& key) {
-      if (wire::public_key_of(key.seed) != config.root_key)
-        throw InputError(root_file.string() + " is the root key of another feed");
-      key.has_seats = true;
-    });
+    const auto mark = [&](const std::filesystem::path& copy) {
+      return admin::change_root_key(copy, [&](settings::RootKey& key) {
+        if (wire::public_key_of(key.seed) != config.root_key)
+          throw InputError(copy.string() + " is the root key of another feed");
+        key.has_seats = true;
+      });
+    };
+    const settings::RootKey root = mark(root_file);
+    if (const std::filesystem::path beside = admin::root_key_beside(file); exists(beside)) mark(beside);
     admin::change_seats(config, [&](const seats::SeatState& /*present*/, seats::SeatChange& change) {
       change.master = admin::seats_master(root);
     });
     fmt::print(
         "The feed can have seats. Apply their list, send out their files, and then run `kestrel seats "
-        "encrypt`.\n");
+        "encrypt`.\n{} now records that, for restores and rebuilds. Replace every other copy of root.key "
+        "with it.\n",
+        root_file.string());
   }
 
   void apply(const settings::ServerConfig& config) const {
@@ -74,6 +83,7 @@ struct Seats {
     const seats::SeatState state = admin::change_seats(config, [&](const seats::SeatState& present,
                                                                    seats::SeatChange& change) {
       require_seats(present);
+      admin::require_confirmed_returns(present, wanted, confirmed_returns);
       difference = admin::compare_seats(present, wanted);
       if (difference.losing >
           std::max({kMostUnconfirmedCutOffs, difference.entitled_before / 10, confirmed_cut_offs})) {

@@ -10,6 +10,7 @@
 #include "server/settings/bundle_sync.h"
 #include "tools/admin/data_folder.h"
 #include "tools/admin/lone_start.h"
+#include "tools/admin/memory.h"
 #include "tools/admin/unfinished_start.h"
 #include "tools/cli/stop_signal.h"
 #include "tools/cli/subcommand.h"
@@ -63,6 +64,8 @@ struct Serve {
         listed = config.list();
       }
       if (!restored) continue;
+      if (restored->servers.revision > listed.revision) listed = restored->servers;
+      admin::keep_later_list(config, listed);
       admin::start_staged_lineage(config, *restored);
       config.servers = listed.servers;
       std::erase_if(config.servers, [&](const settings::ServerAddress& server) {
@@ -87,7 +90,7 @@ struct Serve {
     admin::claim_data_folder(config);
     admin::prepare_disk(config);
     for (const std::string& failure : settings::sync_bundle(config, file)) spdlog::warn("{}", failure);
-    node::Server running(config);
+    node::Server running(config, admin::answer_recall);
     while (!stop.has_come() && !running.is_unwanted()) {
       running.check();
       if (const std::optional<cluster::RestoreOrder> restored = running.ordered_restore()) {

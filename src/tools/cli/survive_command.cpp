@@ -20,6 +20,19 @@ cluster::ServerSet own_site_of(const settings::ServerConfig& config) {
   return site;
 }
 
+/// Throws InputError unless that is its own.
+cluster::ServerSet smaller_site_of(const settings::ServerConfig& config) {
+  std::set<std::string> sites;
+  for (const settings::ServerAddress& server : config.servers) sites.insert(server.site);
+  const cluster::ServerSet site = own_site_of(config);
+  if (sites.size() != 2 || site.count() >= cluster::majority_of(config.servers.size())) {
+    throw InputError(
+        "this is only for the smaller of two sites. A majority of the servers goes on by itself, or after "
+        "`kestrel replace`");
+  }
+  return site;
+}
+
 const cluster::MemberStatus& own_status_in(const cluster::MemberStatuses& statuses,
                                            const settings::ServerConfig& config) {
   const auto& own = statuses[&config.self() - config.servers.data()];
@@ -56,50 +69,41 @@ struct SiteCommand {
     flags.declare(app);
   }
 
-  /// Wrong flags are refused first, while nothing has been stopped.
-  [[nodiscard]] checkpoint::Checkpoint stop_log(const settings::ServerConfig& config,
-                                                admin::Restoration& restoration) const {
+  [[nodiscard]] admin::SettledState stop_log(admin::Restoration& restoration, admin::Past past) const {
+    const settings::ServerConfig& config = restoration.config();
     admin::check_data_folder(config);
-    std::ignore = flags.heard(config, file);
-    if (auto present = restoration.present_state()) flags.settle_credentials(config, *present);
-    checkpoint::Checkpoint state = restoration.stop_and_salvage();
+    admin::SettledState settled = restoration.stop_and_salvage(past, flags.word(config, file));
+    const checkpoint::Checkpoint& state = settled.state;
     const std::time_t time = std::chrono::floor<std::chrono::seconds>(state.time).time_since_epoch().count();
     fmt::print("Site {} holds every update up to version {}, committed at {:%F %T} UTC.\n",
                config.self().site, state.store.version(), fmt::gmtime(time));
-    return state;
+    return settled;
   }
 
-  void go_on(const settings::ServerConfig& config, admin::Restoration& restoration,
-             checkpoint::Checkpoint state) const {
-    const std::string publishers = flags.settle_credentials(config, state);
-    const Lineage lineage = restoration.begin(std::move(state), flags.heard(config, file));
-    fmt::print("The new lineage is {}. Publishers must open new runs.\n{}", lineage, publishers);
+  static void go_on(admin::Restoration& restoration, admin::SettledState& settled) {
+    const Lineage lineage = restoration.begin(settled);
+    fmt::print("The new lineage is {}. Publishers must open new runs.\n{}", lineage, settled.lines);
     fmt::print("{}", restoration.finish(lineage));
   }
 };
 
 struct Survive : SiteCommand {
   [[nodiscard]] int run() const {
-    const settings::ServerConfig config = settings::load_server_config(file);
-    std::set<std::string> sites;
-    for (const settings::ServerAddress& server : config.servers) sites.insert(server.site);
-    const cluster::ServerSet site = own_site_of(config);
-    if (sites.size() != 2 || site.count() >= cluster::majority_of(config.servers.size())) {
-      throw InputError(
-          "this is only for the smaller of two sites. A majority of the servers goes on by itself, or after "
-          "`kestrel replace`");
-    }
-    admin::Restoration restoration(config, flags.confirmed_off());
+    const settings::ServerConfig loaded = settings::load_server_config(file);
+    smaller_site_of(loaded);
+    admin::Restoration restoration(loaded, flags.confirmed_off());
+    const settings::ServerConfig& config = restoration.config();
+    const cluster::ServerSet site = smaller_site_of(config);
     own_status_in(restoration.statuses(), config);
     for (std::size_t server = 0; server < config.servers.size(); ++server) {
       if (!site[server] && restoration.statuses()[server])
         throw InputError(config.servers[server].name + " is running, so its site is not lost");
     }
     if (restoration.can_commit()) throw InputError("this site's log has a quorum, so it goes on already");
-    checkpoint::Checkpoint state = stop_log(config, restoration);
+    admin::SettledState settled = stop_log(restoration, admin::Past::kMayBeLost);
     fmt::print("{}", verdict_on_loss(restoration.statuses(), site));
     restoration.leave_out_the_silent();
-    go_on(config, restoration, std::move(state));
+    go_on(restoration, settled);
     fmt::print(
         "Run this again if a server here restarts. Before the others start, move their `data` folders away. "
         "Then run `kestrel reunite` here.\n");
@@ -109,8 +113,8 @@ struct Survive : SiteCommand {
 
 struct Reunite : SiteCommand {
   [[nodiscard]] int run() const {
-    const settings::ServerConfig config = settings::load_server_config(file);
-    admin::Restoration restoration(config, flags.confirmed_off());
+    admin::Restoration restoration(settings::load_server_config(file), flags.confirmed_off());
+    const settings::ServerConfig& config = restoration.config();
     const cluster::MemberStatuses& statuses = restoration.statuses();
     const cluster::MemberStatus& own = own_status_in(statuses, config);
     const Lineage origin = own.lineage;
@@ -118,16 +122,23 @@ struct Reunite : SiteCommand {
     // After a restart, only its log's voters show that it went on alone.
     const bool voted_alone =
         own.voters.latest.any() && (own.voters.latest & ~site).none() && origin != cluster::kFirstLineage;
+    // A run that was cut short has given its order to this server, and not to every other.
+    const bool is_half_done =
+        origin != cluster::kFirstLineage && own.list.servers.size() == statuses.size() &&
+        std::ranges::any_of(statuses, [&](const auto& each) {
+          return each && each->lineage < origin && each->phase == cluster::Phase::kSurveyed;
+        });
     if (site.count() >= cluster::majority_of(statuses.size()) ||
-        (own.list.servers.size() == statuses.size() && !voted_alone && !own.restored))
+        (own.list.servers.size() == statuses.size() && !voted_alone && !own.restored && !is_half_done))
       throw InputError("run this at the site where `kestrel survive` was run");
     for (std::size_t server = 0; server < statuses.size(); ++server) {
       const std::string& name = config.servers[server].name;
       if (!statuses[server]) throw InputError(name + " must run too, if only with an empty disk");
-      if (!site[server] && statuses[server]->lineage >= origin)
+      const Lineage held = statuses[server]->lineage;
+      if (!site[server] && (held > origin || (held == origin && !is_half_done)))
         throw InputError(name + " holds this history or a later one, so there is nothing to reunite");
     }
-    checkpoint::Checkpoint state = stop_log(config, restoration);
+    admin::SettledState settled = stop_log(restoration, admin::Past::kWhole);
     const std::optional<std::size_t> holder = cluster::best_log(statuses);
     if (!holder || statuses[*holder]->position->lineage != origin)
       throw InputError("this site has no sound log, so updates may be lost: see `kestrel recover`");
@@ -137,7 +148,7 @@ struct Reunite : SiteCommand {
                    log->head);
       }
     }
-    go_on(config, restoration, std::move(state));
+    go_on(restoration, settled);
     return 0;
   }
 };

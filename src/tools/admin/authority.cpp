@@ -1,0 +1,56 @@
+#include "tools/admin/authority.h"
+
+#include <fmt/format.h>
+
+#include "tools/admin/restored_credentials.h"
+#include "tools/admin/restored_seats.h"
+
+namespace kestrel::admin {
+namespace {
+
+void require_current_key(const settings::ServerConfig& server, std::uint32_t current) {
+  const std::uint32_t held = settings::read_best_signing_key(server).serial;
+  if (held >= current) return;
+  throw InputError(
+      fmt::format("{} holds key {}, which key {} has retired, so terminals would refuse it. Put that key, or "
+                  "a new one from `kestrel rotate-key`, in every server's bundle, and run this again",
+                  server.signing_key_file.string(), held, current));
+}
+
+std::string lines_about(const SettledPublishers& settled) {
+  const auto line = [](std::string_view fate, const std::vector<std::string>& those) {
+    return those.empty() ? std::string()
+                         : fmt::format("These publishers' {}: {}\n", fate, fmt::join(those, ", "));
+  };
+  return line("credentials stay good", settled.good) +
+         line("credentials are revoked, so they need new ones", settled.revoked) +
+         line("deadlines are in neither the backup nor the settings, so they have the default",
+              settled.with_default_deadline);
+}
+
+}  // namespace
+
+SettledState settle_authority(const settings::ServerConfig& server, checkpoint::Checkpoint state, Past past,
+                              std::vector<Memory> memories, const OperatorsWord& word) {
+  std::ranges::sort(memories, {},
+                    [](const Memory& each) { return std::tuple(each.is_live, each.lineage, each.version); });
+  Memory restored = memory_of(state);
+  std::uint32_t& key_serial = restored.state.controls.key_serial;
+  key_serial = std::max(key_serial, word.heard.key_serial);
+  for (const Memory& memory : memories) {
+    key_serial = std::max(key_serial, memory.state.controls.key_serial);
+    keep_revocations(memory, restored);
+  }
+  require_current_key(server, key_serial);
+  std::string lines = settle_seats(server, state.store.schema().channels, past, memories, word, restored);
+  if (past != Past::kOfAnotherFeed)
+    lines += lines_about(settle_credentials(server, restored.state.controls.publishers, word.publishers));
+  // Receipts from the old history must not answer retries in the new one.
+  restored.state.retries = {};
+  restored.state.silence.doubt_all(restored.state.controls.publishers);
+  restored.state.starts_lineage = true;
+  state.server_state = sequencer::encode_server_state(restored.state);
+  return {std::move(state), {key_serial, word.heard.lineage}, lines};
+}
+
+}  // namespace kestrel::admin

@@ -1,0 +1,40 @@
+// Decides who may sign, publish and read in a new history. Records may go back, but that never does.
+#pragma once
+
+#include "server/peers/air_rank.h"
+#include "server/settings/key_files.h"
+#include "tools/admin/memory.h"
+
+namespace kestrel::admin {
+
+/// What the operator says, since no disk may know it.
+struct OperatorsWord {
+  std::optional<settings::RootKey> root;
+  bool root_is_in_service = false;  ///< It is the file that `kestrel seats prepare` would have marked.
+  peers::AirRank heard;             ///< By terminals. The key's serial is zero if it is not given.
+  std::optional<std::vector<std::string>> publishers;
+  std::filesystem::path seat_list;
+  std::size_t confirmed_returns = 0;  ///< Of seats that have been cut off.
+  bool clear_air = false;
+};
+
+enum class Past : std::uint8_t {
+  kMayBeLost,
+  kWhole,          ///< The state has every change that was confirmed.
+  kOfAnotherFeed,  ///< As in a rehearsal, which takes its publishers from the settings.
+};
+
+/// A state from which a history may begin.
+struct SettledState {
+  checkpoint::Checkpoint state;
+  peers::AirRank heard;  ///< With the serial of the current signing key.
+  std::string lines;     ///< For the operator.
+};
+
+/// Merges into `state` all that the `memories` and the operator know. Encryption, revocations, used seat
+/// numbers, the need for a login and the key's serial only grow. Throws InputError if something is unknown,
+/// or if this server's signing key is retired.
+SettledState settle_authority(const settings::ServerConfig& server, checkpoint::Checkpoint state, Past past,
+                              std::vector<Memory> memories, const OperatorsWord& word);
+
+}  // namespace kestrel::admin

@@ -1,0 +1,29 @@
+// What one backup or disk knows of who may sign, publish and read.
+#pragma once
+
+#include "server/checkpoint/checkpoint.h"
+#include "server/sequencer/server_state.h"
+#include "server/settings/server_config.h"
+
+namespace kestrel::admin {
+
+struct Memory {
+  Lineage lineage = 0;
+  Version version = 0;
+  sequencer::ServerState state;
+  bool is_live = false;  ///< It is the running feed's, so it has missed nothing of its history.
+};
+
+Memory memory_of(const checkpoint::Checkpoint& state);
+
+/// The newest state on a server's disk, if any can be read. The server may be running.
+std::optional<checkpoint::Checkpoint> disk_state(const settings::ServerConfig& server);
+
+/// A server's answer to `recall_from`.
+Bytes answer_recall(const settings::ServerConfig& server);
+/// What a running server's disk holds, if anything. This needs no quorum. Throws InputError if the server
+/// does not say.
+std::optional<Memory> recall_from(const settings::ServerConfig& config,
+                                  const settings::ServerAddress& server);
+
+}  // namespace kestrel::admin

@@ -1,0 +1,85 @@
+#include "tools/admin/restored_seats.h"
+
+#include <fmt/format.h>
+
+#include "base/os/clock.h"
+#include "server/seats/air_cipher.h"
+#include "tools/admin/seat_changes.h"
+#include "tools/admin/seat_list.h"
+
+namespace kestrel::admin {
+namespace {
+
+/// Gives `state` a row for each number that has had a channel in `known`.
+void keep_used_numbers(const seats::SeatState& known, seats::SeatState& state) {
+  std::vector<seats::SeatRow> rows;
+  std::span<const seats::SeatRow> own = state.rows();
+  for (const seats::SeatRow& row : known.rows()) {
+    if (row.gained_at == 0) continue;
+    for (; !own.empty() && own.front().grant.seat <= row.grant.seat; own = own.subspan(1))
+      rows.push_back(own.front());
+    if (rows.empty() || rows.back().grant.seat != row.grant.seat) rows.push_back({{row.grant.seat}});
+    rows.back().gained_at = std::max<std::uint64_t>(rows.back().gained_at, 1);
+  }
+  rows.insert(rows.end(), own.begin(), own.end());
+  state.table = std::make_shared<const std::vector<seats::SeatRow>>(std::move(rows));
+}
+
+/// For a feed of whose seats nothing is known.
+void require_clear_feed(const OperatorsWord& word, bool knows_all) {
+  if (!word.seat_list.empty()) {
+    throw InputError(
+        "neither that state nor these servers have the seats' keys. Give the feed's root.key as --root");
+  }
+  if (knows_all || word.root_is_in_service || word.clear_air) return;
+  throw InputError(
+      "nothing here shows that the feed has not been encrypted since that state. If it has, give its "
+      "root.key as --root and its list of seats as --seats. If not, add --clear-air");
+}
+
+}  // namespace
+
+std::string settle_seats(const settings::ServerConfig& config, const ChannelTable& channels, Past past,
+                         std::span<const Memory> memories, const OperatorsWord& word, Memory& restored) {
+  seats::SeatState& own = restored.state.seats;
+  const Memory* latest = &restored;
+  bool was_encrypted = own.is_encrypting();
+  for (const Memory& each : memories) {
+    was_encrypted = was_encrypted || each.state.seats.is_encrypting();
+    const bool is_later =
+        each.is_live || std::pair(each.lineage, each.version) > std::pair(restored.lineage, restored.version);
+    if (each.state.seats.exists() && (is_later || !own.exists())) latest = &each;
+  }
+  if (was_encrypted && word.clear_air)
+    throw InputError("the feed has been encrypted, which cannot be undone: leave out --clear-air");
+  seats::SeatState known = latest->state.seats;
+  keep_used_numbers(own, known);
+  for (const Memory& each : memories) keep_used_numbers(each.state.seats, known);
+  if (past == Past::kWhole && word.seat_list.empty() && was_encrypted == own.is_encrypting()) {
+    keep_used_numbers(known, own);
+    return {};
+  }
+
+  seats::SeatChange change = new_seat_change(config);
+  if (word.root && (word.root->has_seats || !word.seat_list.empty()))
+    change.master = seats_master(*word.root);
+  if (known.exists()) change.master = known.master;
+  if (!change.master) {
+    require_clear_feed(word, !memories.empty() && memories.back().is_live);
+    return {};
+  }
+  if (word.seat_list.empty())
+    throw InputError(
+        "seats may have been cut off since that state. Give the current list of seats as --seats");
+  const bool is_surely_clear = word.clear_air || latest->is_live;
+  change.encrypts = was_encrypted || !is_surely_clear;
+  change.grants = read_seat_list(csv::unpacked_file(word.seat_list), channels);
+  require_confirmed_returns(known, change.grants, word.confirmed_returns);
+  own = seats::first_seat_state(change, os::wall_now());
+  keep_used_numbers(known, own);
+  if (!change.encrypts) return "THE AIR IS CLEAR until you run `kestrel seats encrypt`.\n";
+  return fmt::format("The air is encrypted. The {} seats get new keys, which air in about {:.0f} s.\n",
+                     change.grants.size(), seconds(seats::turn_of_all_seats(own)));
+}
+
+}  // namespace kestrel::admin
