@@ -383,7 +383,7 @@ def test_a_restore_on_offline_bundles_establishes_the_current_key(make_feed, tmp
         assert not first.data.exists()
 
     install(key, first)
-    kestrel(*restore, backup, "--root", root)
+    kestrel(*restore, backup, "--root", root, "--clear-air")
     for server in feed.servers:
         server.start()
     for server in feed.servers[1:]:

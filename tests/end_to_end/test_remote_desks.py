@@ -156,6 +156,13 @@ def test_a_token_that_is_removed_through_a_link_to_the_file_ends_too(site, tmp_p
     wait_until(lambda: site.call("/v1/status", secret=secret)[0] == 401, "the token's end")
 
 
+def test_a_change_of_tokens_keeps_who_may_read_their_file(tmp_path):
+    kestrel("token", "add", "desk", "--tokens", file := tmp_path / "tokens.toml")
+    file.chmod(0o660)
+    kestrel("token", "remove", "desk", "--tokens", file)
+    assert file.stat().st_mode & 0o777 == 0o660
+
+
 def test_it_listens_off_loopback_only_with_both_tls_and_tokens(site):
     tokens, open_address = ["--tokens", site.tokens], f"{HOST}:{PORT + 1}"
     for options in (

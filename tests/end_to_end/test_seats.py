@@ -142,7 +142,8 @@ def test_a_restore_revives_no_seat(make_feed, tmp_path):
     refused = kestrel("restore", "--config", feed.servers[0].config, tmp_path / "backup", check=False)
     assert "--seats" in refused.stderr
     feed.restore(tmp_path / "backup", "--seats", current)
-    assert seats(feed, "list").stdout.splitlines()[1:] == ["1,*,,entitled", "20,*,,entitled"]
+    used = [f"{seat},,,cut off" for seat in range(2, 14)]
+    assert seats(feed, "list").stdout.splitlines()[1:] == ["1,*,,entitled", *used, "20,*,,entitled"]
     for seat, expected in {20: [100, 20000, 30000], 2: "not_entitled"}.items():
         with Daemon(feed, tmp_path / f"state{seat}", files[seat]) as daemon:
             await_reading(daemon, expected)
@@ -167,7 +168,9 @@ def test_a_restore_to_empty_disks_learns_of_the_seats_from_the_root_key(make_fee
     feed.servers[0].stop()
     shutil.rmtree(feed.servers[0].data)
     assert "--seats" in kestrel("restore", "--config", config, tmp_path / "backup", check=False).stderr
-    assert "AIR IS CLEAR" in feed.restore(tmp_path / "backup", "--seats", write_list(tmp_path, {1: "*"}))
+    restore = tmp_path / "backup", "--seats", write_list(tmp_path, {1: "*"})
+    assert "AIR IS CLEAR" in feed.restore(*restore, "--clear-air", "--dry-run")
+    assert "The air is encrypted" in feed.restore(*restore)
     assert seats(feed.start(), "list").stdout.splitlines()[1:] == ["1,*,,entitled"]
 
 

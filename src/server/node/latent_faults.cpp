@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kLookInterval = std::chrono::seconds(1);
 constexpr int kMostDeafLooks = 10;
+constexpr const char* kUnusableKeyFile = "cannot use its signing key's file";
 
 bool has_left(const std::filesystem::path& path, const os::Descriptor& folder) {
   struct stat held {};
@@ -23,7 +24,13 @@ bool has_left(const std::filesystem::path& path, const os::Descriptor& folder) {
 
 LatentFaults::LatentFaults(NodeContext& node, const os::Descriptor& data_folder)
     : node_(node), data_folder_(data_folder) {
-  const wire::SigningKey installed = settings::read_signing_key(node.config);
+  wire::SigningKey installed;
+  try {
+    installed = settings::read_signing_key(node.config);
+  } catch (const std::runtime_error&) {
+    note(kKeyFile, kUnusableKeyFile);  // It has started with the kept key.
+    return;
+  }
   const wire::SigningKey in_use = node.transmitter.key();
   installed.seed == in_use.seed ? accept_key_file() : note_bad_key(installed.serial, in_use.serial);
 }
@@ -65,7 +72,8 @@ void LatentFaults::judge_key_file(const settings::ServerConfig& config) {
     key = settings::read_signing_key(config);
   } catch (const std::runtime_error&) {
     // Anybody may read the status, and the error may quote the file.
-    note(kKeyFile, "cannot use its signing key's file, so it would not start again");
+    note(kKeyFile, kUnusableKeyFile);
+    keep_good_key();
     throw;
   }
   const wire::SigningKey in_use = node_.transmitter.key();
@@ -75,9 +83,13 @@ void LatentFaults::judge_key_file(const settings::ServerConfig& config) {
   if (key.seed == in_use.seed || (key.serial >= current && key.serial != in_use.serial))
     return accept_key_file();
   note_bad_key(key.serial, current);
+  keep_good_key();
+  throw InputError(config.signing_key_file.string() + " holds neither the key in use nor a later one");
+}
+
+void LatentFaults::keep_good_key() const {
   const std::string good = settings::signing_key_text(node_.transmitter.offered_key());
   os::write_file(node_.config.kept_key_file(), as_bytes(good), os::kPrivateFile);
-  throw InputError(config.signing_key_file.string() + " holds neither the key in use nor a later one");
 }
 
 void LatentFaults::note_bad_key(std::uint32_t serial, std::uint32_t current) {

@@ -28,6 +28,7 @@ class LatentFaults {
   /// Empty once the fault is gone.
   void note(Kind kind, const std::string& fault);
   [[nodiscard]] std::string deafness();
+  void keep_good_key() const;
   void note_bad_key(std::uint32_t serial, std::uint32_t current);
   void accept_key_file();
 

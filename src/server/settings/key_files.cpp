@@ -31,15 +31,19 @@ wire::SigningKey read_signing_key(const ServerConfig& server) {
 }
 
 wire::SigningKey read_best_signing_key(const ServerConfig& server) {
-  const wire::SigningKey installed = read_signing_key(server);
-  if (!exists(server.kept_key_file())) return installed;
-  try {
-    const wire::SigningKey kept = read_key(server, server.kept_key_file());
-    return installed.serial > kept.serial ? installed : kept;
-  } catch (const std::runtime_error& error) {
-    spdlog::warn("ignoring the kept signing key: {}", error.what());
-    return installed;
-  }
+  if (!exists(server.kept_key_file())) return read_signing_key(server);
+  const auto read_or_none = [&](const std::filesystem::path& file) {
+    try {
+      return read_key(server, file);
+    } catch (const std::runtime_error& error) {
+      spdlog::warn("ignoring a signing key: {}", error.what());
+      return wire::SigningKey{.serial = 0};
+    }
+  };
+  const wire::SigningKey kept = read_or_none(server.kept_key_file());
+  if (kept.serial == 0) return read_signing_key(server);
+  const wire::SigningKey installed = read_or_none(server.signing_key_file);
+  return installed.serial > kept.serial ? installed : kept;
 }
 
 std::string signing_key_text(const wire::SigningKey& key) {

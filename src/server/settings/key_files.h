@@ -18,7 +18,8 @@ struct RootKey {
 
 /// Refuses one that the feed's root has not certified, whose serial would retire the true key.
 wire::SigningKey read_signing_key(const ServerConfig& server);
-/// The same, unless the server has kept a key that this one overwrote, and this one is no later.
+/// The same, unless the server has kept a key that this one overwrote, and this one is no later or cannot be
+/// used.
 wire::SigningKey read_best_signing_key(const ServerConfig& server);
 std::string signing_key_text(const wire::SigningKey& key);
 

@@ -88,6 +88,9 @@ TEST(Routes, ATokenReadsOnlyItsChannelsAndOnlyUntilItIsChanged) {
   EXPECT_NE(value()["positions"][0]["price"], nullptr);
   std::ofstream(file) << "[[tokens";
   EXPECT_THROW(tokens->reload(), InputError);
+  EXPECT_THROW(ask("/v1/read", key), http::HttpRefusal);
+  allow({});
+  tokens->reload();
   EXPECT_TRUE(ask("/v1/read", key)["records"][0].contains("values"));
 
   caller.on_line = [&, lines = 0]() mutable {

@@ -31,7 +31,19 @@ std::string secret_in(const HttpRequest& request) {
 }  // namespace
 
 void Tokens::reload() {
-  const std::string text(as_text(os::read_file(file_)));
+  try {
+    take(std::string(as_text(os::read_file(file_))));
+  } catch (const std::system_error& error) {
+    // Callers can use up the descriptors, and that says nothing of the file.
+    if (error.code() != std::errc::too_many_files_open) take("");
+    throw;
+  } catch (const std::runtime_error&) {
+    take("");
+    throw;
+  }
+}
+
+void Tokens::take(const std::string& text) {
   const std::lock_guard lock(mutex_);
   if (text == text_) return;
   std::map<TokenDigest, std::shared_ptr<Token>> next;

@@ -29,7 +29,8 @@ class Tokens {
   /// Throws as reload() does.
   explicit Tokens(std::filesystem::path file) : file_(std::move(file)) { reload(); }
 
-  /// Takes any change in the file. Throws std::runtime_error, and then changes nothing.
+  /// Takes any change in the file. Throws std::runtime_error if that cannot be used, and then withdraws every
+  /// token, since the change may have been meant to remove one.
   void reload();
   /// The request's token: a bearer, the password of a basic login, or `token` in the URL. Throws HttpRefusal.
   [[nodiscard]] std::shared_ptr<const Token> of(const HttpRequest& request) const;
@@ -37,6 +38,8 @@ class Tokens {
   [[nodiscard]] TokenUses uses() const;
 
  private:
+  void take(const std::string& text);
+
   std::filesystem::path file_;
   mutable std::mutex mutex_;
   std::string text_;

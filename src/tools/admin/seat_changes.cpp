@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "server/seats/air_cipher.h"
+
 namespace kestrel::admin {
 
 seats::SeatChange new_seat_change(const settings::ServerConfig& config) {

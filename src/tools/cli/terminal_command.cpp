@@ -50,7 +50,7 @@ void reload_tokens(http::Tokens& tokens, std::string& problem) try {
   problem.clear();
 } catch (const std::runtime_error& error) {
   if (std::exchange(problem, error.what()) != error.what())
-    spdlog::warn("The tokens stay as they were: {}", problem);
+    spdlog::warn("The file of tokens cannot be used: {}", problem);
 }
 
 struct RunTerminal {

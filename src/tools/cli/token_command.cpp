@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include "base/os/file.h"
 #include "base/record/text.h"
@@ -36,7 +37,15 @@ struct ChangeTokens {
   void save(const std::vector<http::TokenEntry>& tokens) const {
     const std::string text = http::tokens_text(tokens);
     http::parse_tokens(text, file);
-    os::write_file(file, as_bytes(text));
+    os::AtomicFile next(file);
+    next.write(as_bytes(text));
+    // The daemon may run as another user, and must go on reading the file whatever this one's umask is.
+    if (struct stat old{}; stat(file.c_str(), &old) == 0) {
+      const std::string partial = file + ".partial";
+      std::ignore = chown(partial.c_str(), geteuid() == 0 ? old.st_uid : geteuid(), old.st_gid);
+      std::filesystem::permissions(partial, std::filesystem::status(file).permissions());
+    }
+    next.commit();
   }
 
   int run() {
