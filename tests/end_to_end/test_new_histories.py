@@ -10,6 +10,7 @@ from harness import SCHEMA, kestrel, wait_until
 from server_rig import answered
 from terminal_daemon import Daemon
 from test_seats import await_reading, install, seats, write_list
+from test_server_changes import add, await_end, change, listed
 
 
 def lose(*servers):
@@ -143,4 +144,44 @@ def test_a_rehearsal_names_no_publisher_of_the_real_feed(make_feed, tmp_path):
     kestrel("backup", "--config", feed.servers[0].config, tmp_path / "backup")
     rehearsal = make_feed()
     rehearsal.restore(tmp_path / "backup", "--rehearsal")
+    rehearsal.wait_until_healthy()
     assert not rehearsal.servers[0].status()["silent_publishers"]
+
+
+def test_a_backup_knows_of_an_added_server(make_feed, tmp_path):
+    feed = make_feed(servers=3)
+    add(feed, "s4", "127.0.4.1")
+    at = "--config", feed.servers[0].config
+    kestrel("backup", *at, tmp_path / "backup")
+    lose(*feed.servers)
+    start(*feed.servers[:3])
+    assert "no answer from s4" in kestrel("restore", *at, tmp_path / "backup", check=False).stderr
+    kestrel("restore", *at, tmp_path / "backup", "--confirm-off", "s4")
+    assert "s4" in listed(feed.servers[1])
+    feed.start().wait_until_healthy()
+
+
+def test_a_reunion_keeps_a_site_that_the_emptied_servers_settings_lack(make_feed):
+    feed = make_feed("--sites", "A,A,A", servers=3)
+    add(feed, "s4", "127.0.4.1", "--site", "B")
+    feed.wait_until_healthy()
+    *lost, left = feed.servers
+    lose(*lost)
+    kestrel("survive", left.config, "--confirm-off", "s1,s2,s3", "--key-serial", 1, "--clear-air")
+    start(*lost)
+    kestrel("reunite", left.config)
+    feed.wait_until_healthy()
+    assert "s4" in listed(lost[0])
+
+
+def test_a_removed_servers_bundle_runs_no_command(make_feed, tmp_path):
+    feed = make_feed("--tls", servers=3)
+    add(feed, "s4", "127.0.4.1", "--authority", feed.folder)
+    removed = feed.servers[3]
+    kestrel("backup", "--config", removed.config, tmp_path / "backup")
+    change(feed, "remove", "s4")
+    await_end(feed, removed)
+    feed.wait_until_healthy()
+    restore = "restore", tmp_path / "backup", "--key-serial", 1, "--clear-air"
+    for command in (["backup", tmp_path / "later"], restore):
+        assert "no longer" in kestrel(*command, "--config", removed.config, check=False).stderr

@@ -12,7 +12,7 @@
 namespace kestrel::checkpoint {
 namespace {
 
-constexpr os::FileFormat kFormat{"checkpoint", 3};
+constexpr os::FileFormat kFormat{"checkpoint", 4};
 constexpr std::size_t kDigits = 20;
 
 constexpr int kCompressionLevel = 1;

@@ -15,6 +15,7 @@ struct Checkpoint {
   store::ChannelStores store;
   Bytes server_state;      ///< Opaque here. Empty stands for a new feed's.
   loads::LoadState loads;  ///< Kept beside the store, since it changes with that and may be as long to write.
+  std::string servers;     ///< Their latest list, encoded, once that has changed. Only a restore reads it.
 };
 
 /// A checkpoint that is still to be written, once, while its store may go on.
@@ -25,7 +26,8 @@ struct Snapshot {
         lineage(checkpoint.lineage),
         time(checkpoint.time),
         encode_server_state([bytes = checkpoint.server_state] { return bytes; }),
-        loads(checkpoint.loads) {
+        loads(checkpoint.loads),
+        servers(checkpoint.servers) {
     for (const ChannelIndex channel : checkpoint.store.channels())
       pages.push_back(std::make_shared<store::PastVersion>(checkpoint.store[channel]));
   }
@@ -38,6 +40,7 @@ struct Snapshot {
   std::vector<std::shared_ptr<store::PastVersion>> pages;  ///< By channel.
   std::function<Bytes()> encode_server_state;  ///< Left to the writer, since it may be tens of megabytes.
   loads::LoadState loads;
+  std::string servers;
 };
 
 /// Replaces `file` atomically and durably, or throws std::system_error and leaves it as it was.

@@ -149,6 +149,7 @@ void encode_checkpoint(Snapshot snapshot, const std::function<void(ByteView)>& w
       for (const Bytes& page : pieces) write(page);
     }
   }
+  if (!snapshot.servers.empty()) write(stored({snapshot.servers.begin(), snapshot.servers.end()}));
 }
 
 Checkpoint decode_checkpoint(const std::function<std::optional<ByteView>()>& next, const Expand& expand,
@@ -184,13 +185,18 @@ Checkpoint decode_checkpoint(const std::function<std::optional<ByteView>()>& nex
             [&](std::size_t channel) {
               stores[channel] = {schema, version, std::move(pages[channel])};
             });
-  if (next()) throw FormatError("the checkpoint goes on past its last page");
+  Bytes servers;
+  if (const std::optional<ByteView> last = next()) {
+    servers = expanded({last->begin(), last->end()});
+    if (servers.empty() || next()) throw FormatError("the checkpoint goes on past its end");
+  }
   return {feed,
           lineage,
           time,
           store::ChannelStores(std::move(stores)),
           std::move(server_state),
-          std::move(loads)};
+          std::move(loads),
+          std::string(as_text(servers))};
 }
 
 }  // namespace kestrel::checkpoint

@@ -7,6 +7,7 @@
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
+#include <algorithm>
 #include <memory>
 #include <stdexcept>
 
@@ -148,6 +149,15 @@ CertifiedKey certify_host(const CertifiedKey& authority, const std::string& host
 PeerCertificates certify_by_secret(ByteView secret, const std::string& host) {
   const CertifiedKey authority = make_authority("Kestrel Feed peers", key_from(secret));
   return {authority.certificate, certify_host(authority, host)};
+}
+
+bool is_for_any_of(const std::string& certificate, std::span<const std::string> hosts) {
+  const std::shared_ptr<X509> parsed(
+      PEM_read_bio_X509(reader_of(certificate).get(), nullptr, nullptr, nullptr), X509_free);
+  return parsed && std::ranges::any_of(hosts, [&](const std::string& host) {
+           return X509_check_ip_asc(parsed.get(), host.c_str(), 0) == 1 ||
+                  X509_check_host(parsed.get(), host.data(), host.size(), 0, nullptr) == 1;
+         });
 }
 
 }  // namespace kestrel::cluster

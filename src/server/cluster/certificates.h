@@ -24,5 +24,7 @@ CertifiedKey make_authority(const std::string& name);
 CertifiedKey certify_host(const CertifiedKey& authority, const std::string& host);
 /// Whoever knows the secret is the same authority, so its holders accept each other and nobody else.
 PeerCertificates certify_by_secret(ByteView secret, const std::string& host);
+/// Whether the certificate names one of these addresses or host names. Its signature is not checked.
+bool is_for_any_of(const std::string& certificate, std::span<const std::string> hosts);
 
 }  // namespace kestrel::cluster

@@ -31,6 +31,8 @@ struct ClusterSettings {
   /// Is told each later list that has this server.
   std::function<void(const config::ServerList&)> list_changed = [](const config::ServerList& /*list*/) {};
   PeerCertificates certificates;
+  /// The servers whose certificates count. Any thread may call it.
+  std::function<config::ServerList()> callers = [] { return config::ServerList(); };
   /// What the server has heard on the air. A log without this has no terminals, and keeps its lineage through
   /// every generation.
   std::function<HeardLineages()> heard;

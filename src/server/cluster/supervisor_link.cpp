@@ -4,6 +4,7 @@
 
 #include "base/os/clock.h"
 #include "base/os/file.h"
+#include "server/cluster/listed_callers.h"
 #include "server/etcd_log/rpc.h"
 
 namespace kestrel::cluster {
@@ -118,7 +119,9 @@ std::shared_ptr<grpc::ServerCredentials> server_credentials(const ClusterSetting
   grpc::SslServerCredentialsOptions options(GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
   options.pem_root_certs = authority;
   options.pem_key_cert_pairs.push_back({own.key, own.certificate});
-  return grpc::SslServerCredentials(options);
+  auto credentials = grpc::SslServerCredentials(options);
+  credentials->SetAuthMetadataProcessor(std::make_shared<ListedCallers>(settings.callers));
+  return credentials;
 }
 
 SupervisorLinks::SupervisorLinks(const ClusterSettings& settings) { connect(settings); }

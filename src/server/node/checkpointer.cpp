@@ -92,6 +92,8 @@ void Checkpointer::write(checkpoint::Snapshot snapshot) {
                                         checkpoint::checkpoint_path(folder, snapshot.lineage, version)};
   try {
     keep_only_held(file.lineage);
+    if (const config::ServerList list = config_.committed_list(); list.revision > 0)
+      snapshot.servers = config::encode_server_list(list);
     const Instant began = os::local_now();
     const unsigned helpers = helpers_for(snapshot);
     os::ThreadPool pool("kestrel-save", helpers);

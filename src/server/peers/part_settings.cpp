@@ -23,7 +23,8 @@ cluster::ClusterSettings cluster_settings_of(const settings::ServerConfig& confi
           .self = static_cast<std::size_t>(&config.self() - config.servers.data()),
           .listen_host = config.listen_host,
           .folder = config.log_folder(),
-          .certificates = certificates_of(config)};
+          .certificates = certificates_of(config),
+          .callers = [config] { return config.committed_list(); }};
 }
 
 resp::RespSettings resp_settings_of(const settings::ServerConfig& config) {

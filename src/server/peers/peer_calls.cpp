@@ -97,7 +97,7 @@ class PeerClient::Connection {
   void check(const grpc::Status& status) {
     if (status.ok()) return;
     conversation.reset();
-    if (status.error_code() == grpc::FAILED_PRECONDITION)
+    if (status.error_code() == grpc::FAILED_PRECONDITION || status.error_code() == grpc::UNAUTHENTICATED)
       throw PeerError(name_ + ": " + status.error_message());
     if (status.error_code() == grpc::UNIMPLEMENTED) throw PeerError(name_ + std::string(kOtherRelease));
     if (const Instant now = os::local_now(); now - reconnected_ > kReconnectInterval) {

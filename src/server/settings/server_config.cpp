@@ -260,6 +260,10 @@ config::ServerList ServerConfig::list() const {
   return directory ? directory->get() : config::ServerList{servers_revision, servers};
 }
 
+config::ServerList ServerConfig::committed_list() const {
+  return only_site_left ? config::read_server_list(server_list_file()) : list();
+}
+
 void ServerConfig::follow_stored_list() {
   config::ServerList stored = config::read_server_list(server_list_file());
   if (stored.revision == 0 || stored.revision < servers_revision) return;

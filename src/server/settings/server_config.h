@@ -81,6 +81,8 @@ struct ServerConfig {
   /// These two follow the changes that a running server has heard of.
   [[nodiscard]] config::ServerList list() const;
   [[nodiscard]] std::vector<ServerAddress> current_servers() const { return list().servers; }
+  /// The same as list(), but with the site that `kestrel survive` has left out.
+  [[nodiscard]] config::ServerList committed_list() const;
   /// Takes the list in the data folder, unless its own is later.
   void follow_stored_list();
 

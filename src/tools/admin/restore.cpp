@@ -46,9 +46,11 @@ std::string describe_loss(const std::optional<cluster::LogPosition>& log) {
 
 }  // namespace
 
-Restoration::Restoration(settings::ServerConfig config, const std::vector<std::string>& confirmed_off)
+Restoration::Restoration(settings::ServerConfig config, const std::vector<std::string>& confirmed_off,
+                         const config::ServerList& saved)
     : config_(std::move(config)), statuses_(config_.servers.size()) {
-  if (has_certificates(config_)) ask_servers();
+  const std::uint64_t own_revision = config_.servers_revision;
+  if (has_certificates(config_)) ask_servers(saved);
   for (const std::string& name : confirmed_off) {
     if (std::ranges::count(config_.servers, name, &settings::ServerAddress::name) == 0)
       throw InputError("the feed has no server called " + name);
@@ -63,6 +65,12 @@ Restoration::Restoration(settings::ServerConfig config, const std::vector<std::s
       unconfirmed[server] = std::ranges::count(confirmed_off, name) == 0;
     }
   }
+  if (config_.servers_revision != own_revision) {
+    spdlog::warn(
+        "the servers are {} as of revision {}, which is later than these settings. If they have changed "
+        "again, put their list in the settings, with a higher servers_revision",
+        fmt::join(config_.list().names(), ", "), config_.servers_revision);
+  }
   if (unconfirmed.any()) {
     throw InputError(fmt::format(
         "no answer from {}, so nothing has been changed. Start every server that you can, even one with an "
@@ -72,15 +80,22 @@ Restoration::Restoration(settings::ServerConfig config, const std::vector<std::s
   if (is_stopped_here() && exists(config_.log_folder())) own_disk_.emplace(config_.log_folder());
 }
 
-void Restoration::ask_servers() {
+void Restoration::ask_servers(const config::ServerList& saved) {
+  const std::uint64_t own_revision = config_.servers_revision;
   for (config::ServerList list = config_.list();;) {
-    statuses_ = links_.emplace(peers::cluster_settings_of(config_)).ask_all(cluster::kSilenceTimeout);
+    const cluster::ClusterSettings settings = peers::cluster_settings_of(config_);
+    cluster::SupervisorLinks& links = links_.emplace(settings);
+    // As this server would at its start, since one that has not heard of it refuses its certificate.
+    if (list.revision == own_revision) links.announce(settings);
+    statuses_ = links.ask_all(cluster::kSilenceTimeout);
     for (const std::optional<cluster::MemberStatus>& status : statuses_) {
       if (status && status->list.revision > list.revision) list = status->list;
     }
+    const bool runs = std::ranges::any_of(statuses_, [](const auto& each) { return each && each->writes; });
+    if (!runs && saved.revision > list.revision && saved.holds(config_.self())) list = saved;
     if (list.revision == config_.servers_revision) return;
     if (!list.holds(config_.self()))
-      throw InputError(config_.name + " has been moved or removed. Run this on one of the feed's servers");
+      throw InputError(config_.name + " is no longer among the feed's servers. Run this on one of them");
     config_.servers = list.servers;
     config_.servers_revision = list.revision;
   }
@@ -224,6 +239,7 @@ Lineage Restoration::begin(SettledState& settled) {
   const peers::AirRank& heard = settled.heard;
   state.lineage = cluster::lineage_after(
       std::max({heard.lineage, state.lineage, highest_known(heard.key_serial)}), os::wall_now());
+  state.servers = config_.servers_revision > 0 ? config::encode_server_list(config_.list()) : "";
   stage(state);
   cluster::RestoreOrder order{{state.lineage, state.store.version()}, left_out_, {}, config_.list()};
   for (const std::size_t server : answering_) order.recipients.push_back(config_.servers[server].name);

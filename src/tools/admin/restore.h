@@ -12,7 +12,9 @@ class Restoration {
   /// Asks every server of the latest list that any of them knows, and changes nothing. The one whose settings
   /// these are may be stopped, and is then kept from starting. Throws InputError if another is silent and not
   /// among `confirmed_off`.
-  Restoration(settings::ServerConfig config, const std::vector<std::string>& confirmed_off);
+  /// The list that a backup has `saved` counts too, unless the feed runs or this server is not in it.
+  Restoration(settings::ServerConfig config, const std::vector<std::string>& confirmed_off,
+              const config::ServerList& saved = {});
 
   /// With that list.
   [[nodiscard]] const settings::ServerConfig& config() const { return config_; }
@@ -40,7 +42,7 @@ class Restoration {
   [[nodiscard]] std::string finish(Lineage lineage);
 
  private:
-  void ask_servers();
+  void ask_servers(const config::ServerList& saved);
   [[nodiscard]] std::vector<Memory> recall() const;
   [[nodiscard]] checkpoint::Checkpoint salvage_stopped();
   [[nodiscard]] bool is_stopped_here() const;

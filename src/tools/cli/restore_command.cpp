@@ -34,7 +34,7 @@ struct Restore {
     const admin::OperatorsWord word = flags.word(config, config_file);
     const std::string held =
         fmt::format("{} records at version {}", backup.store.record_count(), backup.store.version());
-    admin::Restoration restoration(config, flags.confirmed_off());
+    admin::Restoration restoration(config, flags.confirmed_off(), config::decode_server_list(backup.servers));
     admin::SettledState settled = restoration.settle(
         std::move(backup), rehearsal ? admin::Past::kOfAnotherFeed : admin::Past::kMayBeLost, word);
     fmt::print("{}", restoration.describe());

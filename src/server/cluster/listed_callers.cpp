@@ -1,0 +1,35 @@
+#include "server/cluster/listed_callers.h"
+
+#include <grpc/grpc_security_constants.h>
+
+#include <algorithm>
+
+#include "server/cluster/certificates.h"
+
+namespace kestrel::cluster {
+namespace {
+
+/// By these a server learns that it has been removed, or tells another that it has been added.
+bool is_open_call(const grpc::AuthMetadataProcessor::InputMetadata& metadata) {
+  const auto path = metadata.find(":path");
+  return path != metadata.end() &&
+         (path->second.ends_with(".Supervision/Ask") || path->second.ends_with(".Supervision/ListMembers"));
+}
+
+}  // namespace
+
+grpc::Status ListedCallers::Process(const InputMetadata& metadata, grpc::AuthContext* context,
+                                    OutputMetadata* /*consumed*/, OutputMetadata* /*response*/) {
+  if (is_open_call(metadata)) return grpc::Status::OK;
+  const config::ServerList list = list_();
+  if (list.revision == 0) return grpc::Status::OK;
+  std::vector<std::string> hosts(list.servers.size());
+  std::ranges::transform(list.servers, hosts.begin(), &config::ServerAddress::host);
+  for (const grpc::string_ref& text : context->FindPropertyValues(GRPC_X509_PEM_CERT_PROPERTY_NAME)) {
+    if (is_for_any_of({text.begin(), text.end()}, hosts)) return grpc::Status::OK;
+  }
+  return {grpc::UNAUTHENTICATED,
+          "this bundle's certificate is for a host that is no longer among the feed's servers"};
+}
+
+}  // namespace kestrel::cluster
