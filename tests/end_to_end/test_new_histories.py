@@ -1,14 +1,26 @@
 """Records may go back in a new history, but who may sign, publish and read never does."""
 
+import contextlib
 import json
+import os
 import re
 import shutil
+import signal
+import socket
+import ssl
+import subprocess
+import time
+import tomllib
+from pathlib import Path
 
 import pytest
 
-from harness import SCHEMA, kestrel, wait_until
+from air_decoder import Seat, packets_of
+from harness import KESTREL, SCHEMA, kestrel, wait_until
+from rig.programs import run, running
 from server_rig import answered
 from terminal_daemon import Daemon
+from test_known_faults import known_fault
 from test_seats import await_reading, install, seats, write_list
 from test_server_changes import add, await_end, change, listed
 
@@ -29,6 +41,19 @@ def start(*servers):
 def assert_encrypted(feed, folder):
     with Daemon(feed, folder / "unseated") as daemon:
         await_reading(daemon, "not_entitled")
+
+
+def recording(terminal_file, folder):
+    """Gives packets that seat 1 can open, and the feed's id."""
+    feed_id = int(tomllib.loads(Path(terminal_file).read_text())["feed_id"], 16)
+
+    def record():
+        kestrel("inspect", "--config", terminal_file, "--seconds", 4, "--record", folder / "air", check=False)
+        packets = packets_of(folder / "air")
+        (folder / "air").unlink()
+        return Seat(folder / "1/seat.key").open(packets, feed_id) and packets
+
+    return wait_until(record, "a recording with the keys"), feed_id
 
 
 def command_on_the_last(verb, feed, backup):
@@ -115,6 +140,17 @@ def test_a_used_seat_number_is_refused(make_feed, tmp_path):
     assert "2 gain channels" in seats(feed, "apply", again, "--confirm-returns", 1, "--no-wait").stdout
 
 
+@known_fault("a rebuild is given nothing of the old feed's seats")
+def test_a_rebuild_remembers_used_seat_numbers(make_feed, tmp_path):
+    feed = make_feed("--encrypted")
+    for packages in ({1: "*", 2: "*"}, {1: "*"}):
+        seats(feed, "apply", write_list(tmp_path, packages), "--no-wait")
+    feed.kill()
+    rebuilt = make_feed("--root", feed.folder / "root.key")
+    if seats(rebuilt, "apply", write_list(tmp_path, {2: "*"}), check=False).returncode == 0:
+        pytest.fail("it gives the number out again")
+
+
 def test_a_confirmed_restore_is_on_the_disk_of_a_minority(make_feed, tmp_path):
     feed = make_feed(servers=3)
     first = feed.servers[0]
@@ -174,14 +210,138 @@ def test_a_reunion_keeps_a_site_that_the_emptied_servers_settings_lack(make_feed
     assert "s4" in listed(lost[0])
 
 
-def test_a_removed_servers_bundle_runs_no_command(make_feed, tmp_path):
+def feed_with_a_removed_server(make_feed, backup):
     feed = make_feed("--tls", servers=3)
     add(feed, "s4", "127.0.4.1", "--authority", feed.folder)
     removed = feed.servers[3]
-    kestrel("backup", "--config", removed.config, tmp_path / "backup")
+    kestrel("backup", "--config", removed.config, backup)
     change(feed, "remove", "s4")
     await_end(feed, removed)
     feed.wait_until_healthy()
+    return feed, removed
+
+
+def test_a_removed_servers_bundle_runs_no_command(make_feed, tmp_path):
+    _, removed = feed_with_a_removed_server(make_feed, tmp_path / "backup")
     restore = "restore", tmp_path / "backup", "--key-serial", 1, "--clear-air"
     for command in (["backup", tmp_path / "later"], restore):
         assert "no longer" in kestrel(*command, "--config", removed.config, check=False).stderr
+
+
+@known_fault("etcd accepts every certificate of the feed's authority")
+def test_a_removed_servers_certificate_does_not_open_the_logs_port(make_feed, tmp_path):
+    feed, removed = feed_with_a_removed_server(make_feed, tmp_path / "backup")
+    context = ssl.create_default_context(cafile=feed.folder / "authority.pem")
+    context.load_cert_chain(removed.bundle / "tls/server.pem", removed.bundle / "tls/server.key")
+    server = feed.servers[0]
+    with socket.create_connection((server.host, server.port + 3)) as link, contextlib.suppress(OSError):
+        with context.wrap_socket(link, server_hostname=server.host) as secure:
+            secure.sendall(b"GET /members HTTP/1.0\r\n\r\n")
+            if b" 200 " in secure.recv(100):
+                pytest.fail("it lists the members")
+
+
+def test_a_feed_is_not_healthy_without_a_server_that_its_restore_overlooked(make_feed, tmp_path):
+    feed = make_feed(servers=3)
+    first = feed.servers[0]
+    kestrel("backup", "--config", first.config, tmp_path / "backup")
+    add(feed, "s4", "127.0.4.1")
+    lose(*feed.servers)
+    start(*feed.servers[:3])
+    kestrel("restore", "--config", first.config, tmp_path / "backup")
+    start(added := feed.servers[3])
+    wait_until(lambda: "later list" in str(first.status().get("problems")), "the problem")
+    kestrel("restore", "--config", added.config, tmp_path / "backup", "--root", feed.folder / "root.key")
+    feed.wait_until_healthy()
+
+
+def test_a_reunion_is_run_again_for_a_server_that_missed_its_order(make_feed):
+    feed = make_feed("--sites", "A,A,B", servers=3)
+    feed.wait_until_healthy()
+    *lost, left = feed.servers
+    left.stop()
+    kestrel(*command_on_the_last("survive", feed, None))
+    start(*lost)
+    slowly = (
+        "strace",
+        "-f",
+        "-o",
+        "/dev/null",
+        "-e",
+        "trace=sendmsg",
+        "-e",
+        "inject=sendmsg:delay_enter=50000",
+    )
+    with subprocess.Popen(
+        ["env", "LSAN_OPTIONS=detect_leaks=0", *slowly, KESTREL, "reunite", left.config],
+        start_new_session=True,
+    ) as command:
+        while command.poll() is None and "restored to version" not in lost[0].log.read_text():
+            time.sleep(0.002)
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(command.pid, signal.SIGKILL)
+    wait_until(lambda: feed.healthy() or not kestrel("reunite", left.config, check=False).returncode)
+    feed.wait_until_healthy()
+
+
+def test_a_new_signing_key_is_synced_when_it_is_taken(make_feed, tmp_path):
+    feed = make_feed()
+    (server,) = feed.servers
+    kestrel("rotate-key", "--root", feed.folder / "root.key", "--out", tmp_path / "signing.key")
+    shutil.copy(tmp_path / "signing.key", server.bundle)
+    syncs = "--follow-forks", f"--attach={server.process.pid}", "--trace=fsync", "--decode-fds=path"
+    with running("strace", *syncs, log=(trace := tmp_path / "trace")):
+        wait_until(lambda: "attached" in trace.read_text(), "the tracer")
+        server.process.send_signal(signal.SIGHUP)
+        wait_until(lambda: "reread the air's settings" in server.log.read_text(), "the reload")
+        assert "/signing.key>" in trace.read_text()
+
+
+def test_a_new_credentials_name_is_synced(make_feed, tmp_path):
+    feed = make_feed()
+    syncs = "strace", f"--output={tmp_path / 'trace'}", "--trace=fsync,/^rename", "--decode-fds=path"
+    adding = "publisher", "add", "quotes", "--config", feed.servers[0].config
+    run("env", "LSAN_OPTIONS=detect_leaks=0", *syncs, KESTREL, *adding)
+    assert f"<{feed.folder.resolve()}>" in (tmp_path / "trace").read_text().split('quotes.credential"')[1]
+
+
+@pytest.mark.parametrize("reloads", [False, True])
+def test_a_server_starts_with_its_kept_key_if_the_installed_one_is_empty(make_feed, reloads):
+    feed = make_feed()
+    (server,) = feed.servers
+    kept = server.data / "kept-signing.key"
+    if not reloads:
+        shutil.copy(server.bundle / "signing.key", kept)
+    (server.bundle / "signing.key").write_text("")
+    if reloads:
+        server.process.send_signal(signal.SIGHUP)
+        wait_until(kept.exists, "the kept key")
+    server.kill()
+    server.start()
+    wait_until(lambda: server.status().get("on_air") or not server.running(), "its start")
+    assert "cannot use its signing key's file" in server.status()["latent_faults"]
+
+
+@known_fault("every file that is not barred gets a key's common secret, and weekly secrets outlast a cut-off")
+def test_a_seat_with_no_channel_cannot_help_one_that_is_cut_off(make_feed, tmp_path):
+    feed = make_feed("--encrypted", rate=2_000_000)
+    seats(feed, "apply", write_list(tmp_path, {1: "*", 2: "*"}))
+    files = [install(feed, tmp_path, seat) for seat in (1, 2, 7)]
+    seats(feed, "apply", write_list(tmp_path, {1: "*"}))
+    packets, feed_id = recording(files[0], tmp_path)
+    cut_off, empty = (Seat(tmp_path / f"{seat}/seat.key") for seat in (2, 7))
+    assert not empty.open(packets, feed_id)
+    cut_off.common |= empty.common
+    if cut_off.open(packets, feed_id):
+        pytest.fail("together they open the air")
+
+
+@known_fault("a grant gives the secrets of the whole week")
+def test_a_new_seat_cannot_read_an_earlier_recording(make_feed, tmp_path):
+    feed = make_feed("--encrypted", rate=2_000_000)
+    seats(feed, "apply", write_list(tmp_path, {1: "*"}))
+    packets, feed_id = recording(install(feed, tmp_path, 1), tmp_path)
+    seats(feed, "apply", write_list(tmp_path, {1: "*", 2: "*"}))
+    install(feed, tmp_path, 2)
+    if Seat(tmp_path / "2/seat.key").open(packets, feed_id):
+        pytest.fail("it opens air from before its grant")

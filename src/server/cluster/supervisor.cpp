@@ -451,6 +451,10 @@ bool Supervisor::must_leave() const { return parts_->status().must_leave(); }
 
 void Supervisor::note_left() { parts_->status().left(); }
 
+bool Supervisor::has_heard_later_list() const {
+  return parts_->status().heard_list().revision > parts_->status().get().list.revision;
+}
+
 bool Supervisor::is_displaced() const { return parts_->is_displaced(); }
 
 }  // namespace kestrel::cluster

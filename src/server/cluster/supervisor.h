@@ -34,6 +34,8 @@ class Supervisor {
   void note_left();
   /// The list no longer has this server at this address, so the member has stopped for good.
   [[nodiscard]] bool is_displaced() const;
+  /// Another server has told this one of a list of servers that is later than its own.
+  [[nodiscard]] bool has_heard_later_list() const;
 
  private:
   class Parts;

@@ -10,6 +10,8 @@ namespace kestrel::node {
 namespace {
 
 constexpr Duration kLookInterval = std::chrono::seconds(1);
+/// The log brings a change of the servers well within so many.
+constexpr int kMostOutdatedLooks = 5;
 constexpr int kMostDeafLooks = 10;
 constexpr const char* kUnusableKeyFile = "cannot use its signing key's file";
 
@@ -35,12 +37,15 @@ LatentFaults::LatentFaults(NodeContext& node, const os::Descriptor& data_folder)
   installed.seed == in_use.seed ? accept_key_file() : note_bad_key(installed.serial, in_use.serial);
 }
 
-void LatentFaults::look(Instant now) {
+void LatentFaults::look(Instant now, bool has_heard_later_list) {
   if (now < next_look_) return;
   next_look_ = now + kLookInterval;
   note(kDataFolder, has_left(node_.config.data_folder, data_folder_) ? "has lost its data folder" : "");
   note(kDeafness, deafness());
   note(kPublishers, node_.access.fault());
+  outdated_looks_ = has_heard_later_list ? std::min(outdated_looks_ + 1, kMostOutdatedLooks) : 0;
+  note(kServers,
+       outdated_looks_ == kMostOutdatedLooks ? "has heard of a later list of servers than the log's" : "");
 }
 
 std::string LatentFaults::deafness() {

@@ -14,7 +14,7 @@ class LatentFaults {
   LatentFaults(NodeContext& node, const os::Descriptor& data_folder);
 
   /// These two are for one thread alone. Call the first often.
-  void look(Instant now);
+  void look(Instant now, bool has_heard_later_list);
   /// Throws InputError if the server could not go on with the key in its file. It then keeps the good one on
   /// disk.
   void judge_key_file(const settings::ServerConfig& config);
@@ -23,7 +23,7 @@ class LatentFaults {
   [[nodiscard]] std::vector<std::string> list() const;
 
  private:
-  enum Kind : std::uint8_t { kKeyFile, kDataFolder, kDeafness, kPublishers, kKinds };
+  enum Kind : std::uint8_t { kKeyFile, kDataFolder, kDeafness, kPublishers, kServers, kKinds };
 
   /// Empty once the fault is gone.
   void note(Kind kind, const std::string& fault);
@@ -35,6 +35,7 @@ class LatentFaults {
   NodeContext& node_;
   const os::Descriptor& data_folder_;
   Instant next_look_;
+  int outdated_looks_ = 0;
   struct Ear {
     std::uint64_t own_blocks = 0;
     Version heard_by_any = 0;

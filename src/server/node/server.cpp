@@ -135,7 +135,8 @@ Server::~Server() = default;
 
 void Server::check() {
   parts_->engine.check();
-  parts_->latent_faults.look(os::local_now());
+  parts_->latent_faults.look(os::local_now(),
+                             !parts_->config.only_site_left && parts_->supervisor.has_heard_later_list());
 }
 
 std::vector<std::string> Server::reload(const settings::ServerConfig& config) {

@@ -110,6 +110,9 @@ struct Serve {
   void reload(node::Server& running, settings::ServerConfig& in_use) const {
     try {
       const settings::ServerConfig reread = settings::load_server_config(file);
+      // A new key retires the old one, so it must outlast a power cut before it is used.
+      if (const auto failures = settings::sync_bundle(reread, file); !failures.empty())
+        throw std::runtime_error(failures.front());
       for (const std::string& name : running.reload(reread))
         spdlog::warn("{} has changed, but needs a restart", name);
       in_use.air.settings = reread.air.settings;
