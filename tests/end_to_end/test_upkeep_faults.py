@@ -1,0 +1,202 @@
+"""Faults of the operators' commands. Each has a file in journal/bugs."""
+
+import contextlib
+import json
+import shutil
+import signal
+
+import pytest
+import redis
+
+from harness import KESTREL, RECORDS, Server, kestrel, wait_until
+from rig.programs import run, running
+from rig.sites import joined_sites
+from test_known_faults import known_fault
+from test_server_machine_faults import with_wall_clock
+
+
+def command(server, *words, **options):
+    return kestrel(*words, "--config", server.config, **options)
+
+
+def edit(server, old, new):
+    text = server.config.read_text()
+    assert old in text
+    server.config.write_text(text.replace(old, new))
+
+
+def takes_a_write(server):
+    with contextlib.suppress(redis.RedisError):
+        return server.redis().hset("K0001", "volume", 7) == 0
+
+
+def agrees_with_feed_time(server):
+    skew = server.status().get("wall_ahead_of_feed_s")
+    return skew is not None and abs(skew) < 3600
+
+
+@pytest.fixture
+def from_afar(quiet_disk, make_feed):
+    """Runs a command on the host of a stopped server, 600 ms from two others that take writes."""
+    with joined_sites("2,1", "600") as sites, contextlib.ExitStack() as stack:
+        feed = make_feed(*sites.create_options(), servers=3, start=False, place=quiet_disk)
+        stack.callback(feed.kill)
+        first, second, far = feed.servers
+        sites.start(first, second)
+        wait_until(lambda: first.status() and second.status(), "the near servers")
+        command(first, "replace", far.name, "--confirm-off")
+        wait_until(lambda: takes_a_write(first), "a write")
+        there = ["nsenter", f"--net={sites._namespaces[far.host]}", KESTREL]
+        yield lambda *words: run(*there, *words, "--config", far.config, check=False)
+
+
+@known_fault("a recovery makes its checks with less patience than it gives its orders")
+def test_a_recovery_sees_the_quorum_of_a_distant_site(from_afar):
+    done = from_afar("recover")
+    if "--accept-loss-after" in done.stdout:
+        pytest.fail("it offers to discard the running log")
+    assert "have a quorum" in done.stderr
+
+
+@known_fault("a command allows a second for a new connection and its call")
+def test_a_command_reaches_a_distant_broadcaster(from_afar):
+    done = from_afar("schema")
+    if "no server is broadcasting" in done.stderr:
+        pytest.fail(done.stderr)
+    assert done.returncode == 0, done.stderr
+
+
+@known_fault("a roll goes by feed time, which stays ahead")
+def test_a_roll_keeps_the_grace_after_fast_clocks_were_set_right(make_feed, tmp_path):
+    feed, offset, file = make_feed(servers=3), tmp_path / "offset", tmp_path / "roll.csv"
+    first = feed.servers[0]
+    file.write_text(RECORDS[: RECORDS.index("K1000")])
+    command(first, "load", file, "--replace")
+    feed.kill()
+    offset.write_text("+40d\n")
+    for server in feed.servers:
+        server.start(*with_wall_clock(offset))
+    wait_until(lambda: all(map(agrees_with_feed_time, feed.servers)), "feed time to follow")
+    version = feed.broadcaster().status()["version"]
+    wait_until(lambda: all(each.status().get("version", 0) > version for each in feed.servers), "a version")
+    feed.kill()
+    for server in feed.servers:
+        server.start()
+    wait_until(lambda: takes_a_write(first), "a write")
+    done = command(first, "load", file, "--replace", check=False)
+    if "1 to delete" in done.stdout:
+        pytest.fail("a key that was marked today is deleted")
+    assert first.redis().exists("K1000")
+
+
+@known_fault("any int field of that name is taken for the mark")
+def test_a_roll_leaves_a_feeds_own_field_of_the_marks_name_alone(make_feed, tmp_path):
+    types = {"symbol": "text", "volume": "int", "dropped_on": "int"}
+    schema = {"key": "symbol", "fields": [{"name": name, "type": kind} for name, kind in types.items()]}
+    (file := tmp_path / "roll.csv").write_text("symbol,volume\nAAPL,1\nMSFT,2\n")
+    (server,) = make_feed(schema=schema, records=file).servers
+    server.redis().hset("AAPL", "dropped_on", 7)
+    command(server, "load", file, "--replace")
+    if server.redis().hget("AAPL", "dropped_on") is None:
+        pytest.fail("the roll cleared a value that is no mark")
+
+
+@known_fault("a rehearsal forgets the backup's seats before the restore looks at them")
+def test_a_rehearsal_of_an_encrypted_backup_speaks_of_its_encryption(make_feed, tmp_path):
+    command(make_feed("--encrypted").servers[0], "backup", tmp_path / "backup")
+    (spare,) = make_feed(start=False).servers
+    done = command(spare, "restore", tmp_path / "backup", "--rehearsal", check=False)
+    spoken = any(word in (done.stdout + done.stderr).lower() for word in ("clear", "encrypt", "seats"))
+    if done.returncode == 0 and not spoken:
+        pytest.fail("the records go into a clear feed without a word")
+    assert spoken, done.stderr
+
+
+def test_a_restore_on_an_empty_disk_counts_the_added_servers(make_feed, tmp_path):
+    feed = make_feed(servers=3)
+    first, _, emptied = feed.servers
+    command(first, "backup", tmp_path / "backup")
+    bundle = feed.folder / "s4"
+    command(first, "server", "add", "s4", "--host", first.host, "--port", first.port + 30, "--out", bundle)
+    feed.servers.append(Server(bundle))
+    feed.start()
+    emptied.stop()
+    shutil.rmtree(emptied.data)
+    assert "s4 gives up" in command(emptied, "restore", tmp_path / "backup", "--dry-run").stdout
+
+
+@known_fault("a restore has each server read its popularity file afresh")
+def test_a_restore_keeps_a_server_whose_popularity_file_was_refused(make_feed, tmp_path):
+    (weights := tmp_path / "weights.csv").write_text("key,weight\nK0001,5\n")
+    (server,) = make_feed("--popularity", weights).servers
+    command(server, "backup", tmp_path / "backup")
+    (server.bundle / "popularity.csv").write_text("key,weight\nK0001,5\nK0002,n/a\n")
+    server.process.send_signal(signal.SIGHUP)
+    wait_until(lambda: "keeping the old settings" in server.log.read_text(), "the refusal")
+    with running(KESTREL, "restore", tmp_path / "backup", "--config", server.config) as restore:
+        wait_until(lambda: restore.poll() is not None or not server.running(), "the restore")
+    if not server.running():
+        pytest.fail("the server has ended")
+
+
+@known_fault("a change of servers does not ask which have an uplink")
+def test_the_last_server_with_an_uplink_is_not_removed(make_feed):
+    feed = make_feed(servers=5, start=False)
+    sender, *others = feed.servers
+    for server in others:
+        edit(server, "[air]\n", '[air]\nuplink = "none"\n')
+    feed.start()
+    done = command(others[0], "server", "remove", sender.name, check=False)
+    if done.returncode == 0:
+        pytest.fail("no server that is left may broadcast")
+    assert "uplink" in done.stderr
+
+
+@known_fault("only `create` and `add-channel` compare the rate with the channels")
+def test_sighup_refuses_a_rate_that_is_too_low_for_the_channels(make_feed):
+    (server,) = make_feed(*(f"--channel={name}={name}:" for name in "abc")).servers
+    edit(server, "rate_bits_per_s = 2000000\n", "rate_bits_per_s = 64000\n")
+    server.process.send_signal(signal.SIGHUP)
+    taken, refused = "reread the air's settings", "keeping the old settings"
+    wait_until(lambda: any(words in server.log.read_text() for words in (taken, refused)), "a verdict")
+    if taken in server.log.read_text():
+        pytest.fail("four channels have the least rate of one")
+
+
+@known_fault("a channel that is gone counts as filled")
+def test_a_split_that_a_restore_undid_is_not_called_done(make_feed, tmp_path):
+    (server,), log = make_feed().servers, tmp_path / "log"
+    command(server, "backup", tmp_path / "backup")
+    # A split cannot end while nothing hears the air.
+    server.stop()
+    settings = server.config.read_text()
+    edit(server, "[air]\n", '[air]\nmonitor = { address = "239.254.1.1:7699", interface = "lo" }\n')
+    server.start()
+    wait_until(lambda: server.status().get("role") == "broadcaster", "a broadcaster")
+    with running(KESTREL, "add-channel", "late", "K09", "--config", server.config, log=log) as split:
+        wait_until(lambda: "Waiting until" in log.read_text(), "the split to begin")
+        split.send_signal(signal.SIGSTOP)
+        try:
+            server.stop()
+            server.config.write_text(settings)
+            command(server, "restore", tmp_path / "backup")
+            server.start()
+            wait_until(lambda: takes_a_write(server), "a write")
+        finally:
+            split.send_signal(signal.SIGCONT)
+        wait_until(lambda: split.poll() is not None, "the command to end")
+    assert "channels" not in json.loads(command(server, "schema").stdout)
+    if split.returncode == 0:
+        pytest.fail("it says that the channel carries its keys")
+
+
+@known_fault("a feed's settings may not have [[witnesses]]")
+def test_a_rebuild_takes_settings_that_name_a_witness(make_feed, tmp_path):
+    feed, settings = make_feed(start=False, place=tmp_path), tmp_path / "feed.toml"
+    shared = feed.servers[0].config.read_text().split("The rest is the same on every server.")[1]
+    settings.write_text(shared + '\n[[witnesses]]\nname = "east"\naddress = "127.0.0.1:7843"\n')
+    options = ["--root", feed.folder / "root.key", "--config", settings, "--schema", tmp_path / "schema.json"]
+    done = kestrel("create", tmp_path / "rebuilt", *options, check=False)
+    if "witnesses: no such setting" in done.stderr:
+        pytest.fail(done.stderr)
+    assert done.returncode == 0, done.stderr
