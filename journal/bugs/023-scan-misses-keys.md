@@ -19,5 +19,8 @@ cursor starts the walk again, once.
 28 bits, so a cursor is good for 77 days. One of another lineage counts from another place, and is believed only if it chances
 to fall among the versions since the server loaded its checkpoint.
 
+**What is left.** That chance remains, as the expected failure `Scanner.BelievesNoCursorOfAnotherLineage` shows. A cursor's 53 bits have no room for a lineage, and a walk
+that believed only remembered cursors would never end if it changed server at each call.
+
 **Tests.** `Scanner.MissesNoneWhenAKeyWithTheSameHashTakesTheCursorsSlot`, `MissesNoneWhenThatHappensAndTheWalkChangesServer` and
 `GoesOnFromAnotherServersCursorOnlyIfItKnowsWhatTheSlotHeld`. `WideHostileFeed` scans across servers under churn.

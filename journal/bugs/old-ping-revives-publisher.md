@@ -12,7 +12,10 @@ had waited in its socket.
 the feed clock, its origin took its last batch, and the broadcaster dates the sign of life by that. Ignoring the input of a server that finds itself out of touch would not do,
 since it answers the `PING` before it finds that.
 
-**What is left.** If a whole machine is paused, its kernel gets the bytes only when it resumes.
+If a whole machine is paused, its kernel gets the bytes only when it resumes. So once a server has been out of touch, a ping counts only after
+a round trip on its connection (`Access.NorIsOneThatWaitedOutsideAPausedMachine`). That costs a live publisher one ping. No real machine was paused.
+
+**What is left.** A write, or a ping that the network held up on its way to a server that stayed in touch, is byte for byte a new one.
 
 **Cost.** One more system call for each read from a connection.
 

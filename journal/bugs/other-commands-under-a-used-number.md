@@ -24,6 +24,8 @@ and with its receipt into the log and checkpoints. Other commands under a number
 **What is left.** Two batches with the same commands cannot be told apart. A number above 1 whose receipt is gone gets `COMMITTED` whatever its commands, and a receipt from an older format answers any.
 A batch with the very bytes of a retry could not be told from one while publishers chose their names. [Runs](../runs.md) ended that.
 `RetryTable.OfFormatThreeTakesAnyCommandsForARepeat` shows the last.
+Under a name that was chosen before runs, a restart's batch 2 that comes first on another connection is still such a batch. Refusing it would refuse every retry under those names.
+`Runs.NorDoesOneWhoseSecondBatchComesFirstOnAnotherConnection` is its expected failure.
 A [0 that reuses a name](052-sequence-from-zero.md) has no digest to differ from, and needed a rule of its own.
 
 **Cost.** Log entries are format 5, the server's state format 4, and the calls between servers and between supervisors version 5. A numbered batch takes 8 more bytes in the log, in a checkpoint and of the receipts' 32 MiB,

@@ -528,6 +528,16 @@ TEST_F(ClosedConnection, WritesThatEachCloseTheirConnectionAtOnceAllCommitInOrde
   }
 }
 
+TEST_F(ClosedConnection, SoDoThoseThatRaceThroughTwoServers) {
+  for (const int bid : {1, 2}) {
+    Link& link = connect(bid);
+    write(link, bid);
+    link.closed = true;
+  }
+  pass(1s);
+  expect_failure("older", [&] { EXPECT_NE(bid(), Value(1)) << "the older value stands"; });
+}
+
 TEST_F(ClosedConnection, OpenOnesThatShareAKeyAreNeitherRefusedNorStarved) {
   admission.room = 3000;
   Link& heavy = connect(1);

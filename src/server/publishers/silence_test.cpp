@@ -4,6 +4,8 @@
 
 #include <ctime>
 
+#include "expected_failure.h"
+
 namespace kestrel::publishers {
 namespace {
 
@@ -77,6 +79,18 @@ TEST_F(Silent, IsNoneThatOnlyLoadsUnlessItIsGivenADeadline) {
   quotes().silence_deadline = 25h;
   EXPECT_THAT(after(1ms), ElementsAre("quotes"));
   EXPECT_THAT(after(1ms, {kLoad}), IsEmpty());
+}
+
+TEST_F(Silent, IsOneThatLoadsAndWhoseStreamNeverConnects) {
+  after(1s, {kLoad});
+  expect_failure("not named", [&] { EXPECT_FALSE(after(1h).empty()) << "it is not named"; });
+}
+
+TEST_F(Silent, IsOneForTheValuesThatItsNarrowerRightsLeaveBehind) {
+  after(1s, {kWrite});
+  quotes().rights = {{"EU."}};
+  expect_failure("not named",
+                 [&] { EXPECT_FALSE(after(1h, {{.alive = true}}).empty()) << "it is not named"; });
 }
 
 TEST_F(Silent, IsOneThatHasWrittenPricesThoughItLoadsAfterwards) {

@@ -106,6 +106,18 @@ TEST_F(Access, OnlyAPingAliveThatHasNotWaitedIsOfferedToTheLog) {
   EXPECT_EQ(feed.pings.size(), 1);
 }
 
+TEST_F(Access, NorIsOneThatWaitedOutsideAPausedMachine) {
+  say("AUTH one\n");
+  feed.lapsed_at = Instant(std::chrono::seconds(60));
+  const Instant sent_again = feed.lapsed_at + std::chrono::seconds(1);
+  session.receive("PING ALIVE\n", {.last = sent_again, .received = sent_again});
+  session.advance();
+  EXPECT_TRUE(feed.pings.empty());
+  session.receive("PING ALIVE\n", {.last = sent_again, .received = sent_again, .open_until = sent_again});
+  session.advance();
+  EXPECT_EQ(feed.pings.size(), 1);
+}
+
 TEST_F(Access, APingAliveInABatchSharesItsFate) {
   say("AUTH one\nMULTI\nPING ALIVE\nHSET US:a bid bad\nEXEC\nMULTI\nPING ALIVE\nDISCARD\n");
   session.receive("MULTI\nPING ALIVE\nKESTREL.BATCH run 1\nEXEC\n");

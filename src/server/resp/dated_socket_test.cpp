@@ -7,6 +7,7 @@
 #include <boost/asio/write.hpp>
 
 #include "base/os/clock.h"
+#include "expected_failure.h"
 
 namespace kestrel::resp {
 namespace {
@@ -56,6 +57,19 @@ TEST_F(DatedSocketTest, WhatWaitedForAPausedServerIsDatedFromItsArrival) {
   EXPECT_LT(socket->received(), resumed - 1s);
   EXPECT_LE(socket->open_until(), socket->received());
   EXPECT_TRUE(socket->closed());
+}
+
+TEST_F(DatedSocketTest, AHandshakeIsNotDatedAfterItsClose) {
+  bool is_late = false;
+  // The close must come within a tick of the handshake, which a busy machine may prevent.
+  for (int tries = 0; tries < 1000 && !is_late; ++tries) {
+    publisher.close();
+    const Instant closed = os::local_now();
+    os::sleep_until(closed + 2ms);
+    is_late = DatedSocket(listener.accept()).open_until() > closed;
+    publisher.connect(listener.local_endpoint());
+  }
+  expect_failure("too late", [&] { EXPECT_FALSE(is_late) << "it is dated too late"; });
 }
 
 TEST_F(DatedSocketTest, AReplyThatThePublisherTookShowsThatItWasOpen) {

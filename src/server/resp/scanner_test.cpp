@@ -7,6 +7,7 @@
 #include <random>
 #include <set>
 
+#include "expected_failure.h"
 #include "server/resp/glob.h"
 #include "server/resp/test_support.h"
 
@@ -109,6 +110,17 @@ TEST(Scanner, GoesOnFromAnotherServersCursorOnlyIfItKnowsWhatTheSlotHeld) {
   saved->filled_at = {};
   EXPECT_EQ(resumes_at(store::Store{store.schema(), store.version(), {saved}}, 1), key_of(0))
       << "from a later checkpoint";
+}
+
+TEST(Scanner, BelievesNoCursorOfAnotherLineage) {
+  constexpr Lineage kWithTheSameStamps = 39'088'170;
+  store::Store before = ManualFeed().store[kRestChannel];
+  store::Store restored = before;
+  change(before, Command::Kind::kSet, 0, 10, 1);
+  change(restored, Command::Kind::kSet, 2, 10, 1);
+  const std::uint64_t cursor = Scanner().scan(before, {.count = 4}, 1).cursor;
+  const ScanResult rest = Scanner().scan(restored, {.cursor = cursor}, kWithTheSameStamps);
+  expect_failure("missed", [&] { EXPECT_LE(rest.keys.at(0), key_of(4)) << "keys are missed"; });
 }
 
 bool glob_matches(std::string_view pattern, std::string_view key) { return Glob(pattern).matches(key); }

@@ -209,8 +209,10 @@ void Session::run(Words words) {
   if (!logged_in() && spec.role != Role::kLogin) throw CodedError(std::string(kNoAuth));
   if (board_train(spec, words)) return;
   send_train();
-  // Client libraries send a bare PING by themselves, whatever has become of the publisher's source.
-  if (spec.verb == Verb::kPing && words.size() == 2 && is_named(words[1], "alive")) {
+  // Client libraries send a bare PING by themselves, whatever has become of the publisher's source. What was
+  // sent to a paused machine arrives long after, so it takes a round trip since then.
+  if (spec.verb == Verb::kPing && words.size() == 2 && is_named(words[1], "alive") &&
+      arrival_.open_until >= shared_.feed.last_lapse()) {
     if (transaction_) {
       transaction_->work.batch.alive = true;
     } else {

@@ -1,6 +1,7 @@
 // Only the log creates a run, and a batch of any other is never taken for new.
 #include <gmock/gmock.h>
 
+#include "expected_failure.h"
 #include "server/sequencer/sequencer.h"
 #include "server/sequencer/server_state.h"
 #include "server/store/test_support.h"
@@ -140,6 +141,12 @@ TEST_F(Runs, APublisherThatStartsAgainUnderAStoredNameGetsNoReceipt) {
   }
   EXPECT_THAT(commit(again), ElementsAre("NORUN", "NORUN", "NORUN", "NORUN"));
   EXPECT_EQ(bid(), Value(99));
+}
+
+TEST_F(Runs, NorDoesOneWhoseSecondBatchComesFirstOnAnotherConnection) {
+  store_name(3);
+  const auto replies = commit({bid_in("name", 2, 2)});
+  expect_failure("old receipt", [&] { EXPECT_NE(replies.at(0), "OK") << "it gets the old receipt"; });
 }
 
 TEST_F(Runs, AStoredNameEndsAtItsRestartWhateverConnectionFollows) {

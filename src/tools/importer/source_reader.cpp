@@ -90,6 +90,15 @@ std::deque<ReadSlice> read_slices(std::span<const csv::TableRow> rows, const Sou
   return slices;
 }
 
+std::optional<std::string> key_if_record(const csv::StoredRow& row, const Source& source,
+                                         const Schema& schema) {
+  try {
+    return std::get<std::string>(RecordMaker(source, schema).read(row.view())[kKeyField]);
+  } catch (const InputError&) {
+    return std::nullopt;
+  }
+}
+
 /// The records stay in the file's order. Returns the lines that name deletes.
 std::vector<std::uint64_t> read_rows(const InputFile& file, Source source, const Schema& schema,
                                      const ImportOptions& options, FileRecords& read) {
@@ -122,7 +131,11 @@ std::vector<std::uint64_t> read_rows(const InputFile& file, Source source, const
   if (!options.trusted) maker.check_against_header(table.header_width());
   if (!options.trusted && table.ends_within_row()) maker.check_last_cell();
   read.fields = maker.fields();
-  read.between = table.lines_between();
+  read.left_out = table.lines_between();
+  for (const csv::StoredRow& row : table.rows_around()) {
+    if (std::optional<std::string> key = key_if_record(row, source, schema))
+      read.left_out.insert(std::move(*key));
+  }
   read.bad_rows = bad_rows.count();
   if (read.bad_rows > 0)
     read.notes.push_back(fmt::format("Left out bad rows ({}):{}", read.bad_rows, bad_rows.lines()));

@@ -13,8 +13,9 @@ struct FileRecords {
   RecordSet records;                 ///< In key order, each key once.
   std::vector<FieldIndex> fields;    ///< Those that the source fills, beside the key.
   std::vector<std::string> deletes;  ///< The keys that rows name as deleted, in order. None is in `records`.
-  std::set<std::string, std::less<>>
-      between;                     ///< The lines among the records that were left out as declared.
+  /// The lines among the records that were left out as declared, and the keys of those around that read as
+  /// records.
+  std::set<std::string, std::less<>> left_out;
   std::size_t bad_rows = 0;        ///< Left out, as the options allowed. Their keys may be missing above.
   std::vector<std::string> notes;  ///< For the person who runs the import.
 };

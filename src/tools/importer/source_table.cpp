@@ -127,6 +127,12 @@ const csv::TableRow* SourceTable::next() {
   return row;
 }
 
+std::vector<csv::StoredRow> SourceTable::rows_around() const {
+  std::vector<csv::StoredRow> rows = above_;
+  rows.insert(rows.end(), ahead_.begin(), ahead_.end());
+  return rows;
+}
+
 void SourceTable::finish() const {
   if (ahead_.size() < source_.below.size())
     throw Misfit(fmt::format("it lacks the line {} below its table", in_quotes(source_.below.front())));

@@ -40,6 +40,8 @@ class SourceTable {
   [[nodiscard]] bool ends_within_row() const { return source_.below.empty() && !ends_in_break_; }
   /// Those so far that matched `between`.
   [[nodiscard]] const auto& lines_between() const { return lines_between_; }
+  /// After the last row: the lines above and below the table.
+  [[nodiscard]] std::vector<csv::StoredRow> rows_around() const;
 
  private:
   void open(const InputFile& file, char separator);

@@ -194,11 +194,13 @@ void plan_roll(const SourcedFile& file, std::span<const std::string_view> in_fil
       plan.summary.kept.add(key);
       continue;
     }
-    if (file.content.between.contains(key)) {
-      throw LoadRefused(Objection::kKeyBetween,
-                        fmt::format("the file has the key {}, but on a line that its source takes for no "
-                                    "record. Take that line out of the source's `between`",
-                                    in_quotes(key)));
+    if (file.content.left_out.contains(key)) {
+      throw LoadRefused(
+          Objection::kKeyBetween,
+          fmt::format(
+              "the file has the key {}, but on a line that its source takes for no "
+              "record. Take that line out of the source's `above`, `between` or `below`, or delete the key",
+              in_quotes(key)));
     }
     absent.push_back(key);
     plan.dropped_keys += unmarked;

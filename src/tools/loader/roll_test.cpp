@@ -275,6 +275,12 @@ TEST_F(Roll, IsRefusedIfItsSourceTakesALiveKeyForATitle) {
   EXPECT_EQ(feed.listing(), "A B C N50*");
 }
 
+TEST_F(Roll, IsRefusedIfItsSourceTakesALiveRecordForAFooter) {
+  roll("A B C TOTAL");
+  feed.declare(closes_source("main", "below = ['TOTAL, <number>']"));
+  EXPECT_EQ(objection_to([&] { roll("A B C TOTAL"); }), Objection::kKeyBetween);
+}
+
 TEST_F(Roll, DropsOnlyWithinItsPublishersRights) {
   roll("A B C EQ:A EQ:B");
   feed.account.key_prefixes = {"EQ:"};
