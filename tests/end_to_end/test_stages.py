@@ -49,3 +49,12 @@ tidy:
     assert stages(tmp_path, rules, room=16)[0] == 0
     kept, rest = ((tmp_path / f"{name}.cores").read_text().split() for name in ("real-time", "tidy"))
     assert sorted(map(int, kept + rest)) == sorted(cores)
+
+
+def test_real_servers_wait_for_the_builds_and_the_unit_tests(tmp_path):
+    computing = "unit sanitized-unit fuzz seeds planted-sample package"
+    rules = f"""{computing}:
+\tsleep 1; touch $@.done
+end-to-end sanitized-end-to-end real-time real-time-unit package-tests:
+\tfor stage in {computing}; do test -e $$stage.done || exit 1; done"""
+    assert stages(tmp_path, rules, room=16)[0] == 0
