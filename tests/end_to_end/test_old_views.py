@@ -31,7 +31,12 @@ def test_narrower_rights_bind_a_server_that_missed_them(make_feed):
         missed.process.send_signal(signal.SIGCONT)
     assert refusal(writer, "HSET", "new", "ask", 2)
     wait_until(lambda: "may not delete" in refusal(writer, "DEL", "new"), "the new rights")
+    # It refuses every write while it replays what it missed.
+    newest = max(server.status()["version"] for server in feed.servers)
+    wait_until(lambda: missed.status()["version"] > newest, "the end of its replay")
+    assert "may not change" in refusal(writer, "HSET", "new", "ask", 2)
     assert writer.hset("new", "bid", 1) == 1
+    assert float(writer.hget("new", "ask")) == 1
 
 
 @pytest.mark.parametrize("waiting", ["PING ALIVE", "HSET K0001 bid 1"])
