@@ -17,6 +17,13 @@ void apply_edit(const Layout& layout, FlatItem& item, const Edit& edit, std::siz
   edit.apply_to(item.edited[place]);
 }
 
+/// Every value that leaves the cache is given its version by a roll. Reports only lead forward, and only as
+/// far as the ring has them.
+void require_reach(const ReportRing& ring, Version from, Version target) {
+  if (from > target || (from < target && (from < ring.start() || target > ring.head())))
+    throw FormatError("a cached value cannot be brought to the version that is asked for");
+}
+
 template <typename Copy>
 void roll_items(const Layout& layout, const ReportRing& ring, std::span<Copy> copies, Version target) {
   ItemRoll<Copy> roll(layout, ring, copies, target);
@@ -47,7 +54,9 @@ ItemRoll<Copy>::ItemRoll(const Layout& layout, const ReportRing& ring, std::span
       copies_(copies),
       filter_(copies.size()),
       query_(make_query(target)),
-      search_(ring, query_) {}
+      search_(ring, query_) {
+  for (const Copy& copy : copies_) require_reach(ring, copy.version, target);
+}
 
 template <typename Copy>
 EditQuery ItemRoll<Copy>::make_query(Version target) {
@@ -108,6 +117,7 @@ void roll_forward(const ReportRing& ring, std::span<const std::string_view> keys
   IdFilter slots(places.size());
   Version oldest = target;
   for (const FoundKey& place : places) {
+    require_reach(ring, place.version, target);
     if (place.id) slots.add(*place.id);
     oldest = std::min(oldest, place.version);
   }

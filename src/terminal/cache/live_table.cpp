@@ -348,7 +348,8 @@ std::optional<LiveTable::PackedPage> LiveTable::solved_page(PageNumber page) {
   for (std::size_t slot = 0; slot < table_->slots_of(page); ++slot) {
     const auto [number, row] = table_->place_of(record_id(page, slot)).value();
     const std::optional<live_code::Strand::Record> record = strands_.at(number).strand.record(row);
-    if (!record) return std::nullopt;
+    // A row may have come before its reports. The page then waits until the ring has reached it.
+    if (!record || record->version != packed.version) return std::nullopt;
     packed.records.push_back(record->packed);
   }
   return packed;

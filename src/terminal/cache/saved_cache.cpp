@@ -3,7 +3,8 @@
 namespace kestrel::core {
 namespace {
 
-constexpr std::uint64_t kFormatVersion = 4;
+/// Format 4 has the same layout, but a page in it may bear an earlier version than its values.
+constexpr std::uint64_t kFormatVersion = 5;
 constexpr std::size_t kPieceBytes = 256 * 1024;
 
 }  // namespace

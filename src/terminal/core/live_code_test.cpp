@@ -1,4 +1,5 @@
 // A market of noise that is far beyond the cache, and airs in the live code.
+#include "format/live_code/symbol.h"
 #include "terminal/core/test_rig.h"
 
 namespace kestrel::terminal_testing {
@@ -202,6 +203,39 @@ TEST_F(LiveCode, AKeptPrefixIsAnsweredAtOnceForManyTurns) {
     EXPECT_TRUE(rig.read(query, 100ms)) << turn;
   }
   EXPECT_TRUE(rig.read({.keys = {numbered_key(1500)}}, 20s));
+}
+
+TEST_F(LiveCode, AKeptPrefixIsRightThoughItsRowsCameLongBeforeTheirReports) {
+  rig.loss = 0;
+  // One of the first stripes begins just after the start, so its own rows make it whole, with no solving.
+  bool rows_begin = false;
+  rig.settings.observer = [&](const wire::Block& block) {
+    Reader in(block.payload);
+    const std::optional<wire::Frame> frame = block.from_rows ? wire::read_frame(in) : std::nullopt;
+    if (!frame || !std::holds_alternative<wire::SymbolFrame>(*frame)) return;
+    const live_code::Symbol symbol = live_code::read_symbol(std::get<wire::SymbolFrame>(*frame).bytes);
+    rows_begin = rows_begin || (symbol.stripe == 4 && symbol.index == 0);
+  };
+  rig.power_on();
+  rig.run_until([&] { return rows_begin; });
+  rig.settings.observer = nullptr;
+  rig.settings.keep = {"K0000"};
+  rig.power_on();
+  rig.run(2s);
+  std::deque<Bytes> late;
+  rig.drops = [&](ByteView datagram) {
+    const bool is_late = wire::traffic_of(datagram) != wire::Traffic::kBulk;
+    if (is_late) late.emplace_back(datagram.begin(), datagram.end());
+    return is_late;
+  };
+  rig.run(40s);
+  for (const Bytes& datagram : late) {
+    rig.terminal->receive(datagram, rig.now);
+    rig.terminal->advance(rig.now);
+  }
+  rig.drops = [](ByteView) { return false; };
+  for (int read = 0; read < 4; ++read)
+    EXPECT_TRUE(rig.read({.keys = rig.some_keys(300, 10'000)}, 60s)) << rig.pending.reason;
 }
 
 TEST_F(LiveCode, SmallerPacketsBringANewTable) {

@@ -106,6 +106,15 @@ TEST_F(Restart, NeitherTheAirNorASavedCacheLeadsBackToALowerLineage) {
   EXPECT_FALSE(rig.read(kFirstKey, 20s));
 }
 
+TEST_F(Restart, ACacheOfFormatFourIsDiscardedSinceItsPagesMayBeMislabelled) {
+  ASSERT_TRUE(rig.read(kFirstKey, 20s));
+  SavedCache cache = rig.save_cache();
+  cache.front().front() = 4;
+  rig.restart_with(cache);
+  EXPECT_EQ(rig.status().page_bytes, 0U);
+  EXPECT_TRUE(rig.read(kFirstKey, 20s));
+}
+
 TEST_F(Restart, ASnapshotCannotNameATimeThatAnEarlierRunMayHavePassed) {
   rig.run(10s);
   const FeedTime minute = std::chrono::ceil<std::chrono::minutes>(rig.wall() + 2s);

@@ -1,5 +1,7 @@
 #include "terminal/core/terminal_core.h"
 
+#include <numeric>
+
 #include "terminal/core/core_status.h"
 #include "terminal/core/linked_records.h"
 #include "terminal/core/saved_channels.h"
@@ -242,6 +244,27 @@ Standing TerminalCore::standing(Touched touched, Instant now) const {
 void TerminalCore::check_invariants() const {
   for (const HeardChannel& channel : parts_->channels) {
     if (const LocalCache* cache = channel.tuner().cache()) cache->pages().check_invariants();
+  }
+}
+
+void TerminalCore::each_page(const std::function<void(const HeldPage&)>& visit) const {
+  for (const HeardChannel& channel : parts_->channels) {
+    const LocalCache* cache = channel.heard_cache();
+    for (GroupSet groups = cache != nullptr ? cache->layout().all_groups() : 0; groups != 0;) {
+      const GroupIndex group = take_lowest(groups);
+      const PageCache& pages = cache->pages();
+      pages.table(group).each([&](PageNumber page, const CachedPage& cached) {
+        const RecordId first = record_id(page, cached.first_slot);
+        const auto items = [&] {
+          std::vector<std::size_t> slots(cached.end_slot() - cached.first_slot);
+          std::iota(slots.begin(), slots.end(), std::size_t{cached.first_slot});
+          Bytes scratch;
+          return cache->reader().items_at(pages.image(group, cached, scratch), slots);
+        };
+        if (pages.usable(group, first) != nullptr)
+          visit({channel.index(), group, first, pages.version_of(group, cached), items});
+      });
+    }
   }
 }
 

@@ -44,6 +44,17 @@ class TerminalCore {
   /// Asserts that the parts of the cache agree. It reads every page's entry, so it is for simulations and
   /// tests.
   void check_invariants() const;
+  /// A page or a slice that reads may use, and a version at which the cache takes it to be true.
+  struct HeldPage {
+    ChannelIndex channel = 0;
+    GroupIndex group = 0;
+    RecordId first = 0;
+    Version version = 0;
+    /// Decodes the group's fields of each slot from the first on.
+    std::function<std::vector<std::vector<Value>>()> items;
+  };
+  /// For simulations and tests, which compare the cache with what was published.
+  void each_page(const std::function<void(const HeldPage&)>& visit) const;
 
   /// Starts collecting what a query needs, and keeps it current until the read is closed.
   /// Throws InputError at once if its keys could not fit the cache.
