@@ -124,7 +124,13 @@ def upgraded(request, tmp_path):
     shutil.rmtree(feed.servers[0].data)
 
 
-@pytest.mark.parametrize("upgraded", RELEASES, ids=lambda release: release.name, indirect=True)
+@pytest.mark.parametrize("upgraded", RELEASES[4:], ids=lambda release: release.name, indirect=True)
+def test_a_release_with_sources_goes_on_rolling_its_own_keys(upgraded, tmp_path):
+    load(upgraded, file_without(tmp_path, "K0001", "K0002"), "--replace")
+    assert marked(upgraded) == ["K0001"]
+
+
+@pytest.mark.parametrize("upgraded", RELEASES[:4], ids=lambda release: release.name, indirect=True)
 def test_the_ledger_of_every_release_is_adopted(upgraded, tmp_path):
     file = file_without(tmp_path, "K0001", "K0002")
     refused = load(upgraded, file, "--replace", check=False)

@@ -89,9 +89,14 @@ def test_three_servers_and_a_terminal_upgrade_by_a_full_stop(release, tmp_path):
         for server in feed.servers:
             assert server.stop() == 0
             feed.start()
-        send_batch(feed.servers[2].redis(), "desk", 2, "K0002", 2)
-        with pytest.raises(redis.ResponseError, match="^NORUN a self-chosen name cannot start again"):
-            send_batch(feed.servers[0].redis(), "desk", 1, "K0001", 1)
+        if (place / "run.json").exists():  # Up to 0.4.0, publishers named their own runs.
+            first = json.loads((place / "run.json").read_text())
+            assert send_batch(feed.servers[0].redis(), first["run"], 1, "K0001", 1) == first["receipt"]
+            send_batch(feed.servers[2].redis(), first["run"], 2, "K0002", 2)
+        else:
+            send_batch(feed.servers[2].redis(), "desk", 2, "K0002", 2)
+            with pytest.raises(redis.ResponseError, match="^NORUN a self-chosen name cannot start again"):
+                send_batch(feed.servers[0].redis(), "desk", 1, "K0001", 1)
         with Daemon(feed, place / "state") as daemon:
             answer = daemon.call("/v1/read?key=K0001&key=K0002&field=volume")[1]
         assert [record["values"]["volume"] for record in answer["records"]] == ["1", "2"]
