@@ -45,9 +45,17 @@ void ReportReceiver::take(const wire::ReportFrame& frame, const wire::Block& blo
   // A successor sends again, whole, the report that its predecessor's last part began.
   settle();
   const auto order = [](const Part& each) { return std::tie(each.version, each.section, each.from); };
+  const auto extends = [&](const Part& last) {
+    return std::tie(part.stream, part.version, part.section) ==
+               std::tie(last.stream, last.version, last.section) &&
+           part.to > last.to;
+  };
   if (frame.version > latest_sent_ && (arriving_.empty() || order(part) > order(arriving_.back()))) {
     settle(std::exchange(block_ended_, false) || arriving_.size() >= wire::kMostRowsInPart);
     arriving_.push_back(part);
+  } else if (frame.version > latest_sent_ && extends(arriving_.back())) {
+    arriving_.back().to = part.to;
+    arriving_.back().ends_version = part.ends_version;
   }
   settle();
 }

@@ -540,6 +540,28 @@ TEST_F(LargeReports, CountAsSentOnceTheirLastRowOrASumHasCome) {
   }
 }
 
+TEST_F(LargeReports, CountAsSentWhenASuccessorSendsWholeWhatWasOnlyBegun) {
+  Aired begun = next();
+  begun.frames.resize(1);
+  hear_frames(begun);
+  auto& whole = std::get<wire::ReportFrame>(begun.frames.front());
+  whole.rows = {whole.size};
+  ++begun.epoch;
+  begun.rows.clear();
+  Bytes digests;
+  for (std::uint32_t place = 0; place < whole.row_count(); ++place) {
+    const ByteView row = ByteView(records.back()).subspan(whole.row(place).at, whole.row(place).size);
+    begun.rows.emplace_back(
+        wire::PacketId{wire::Flow::kReportRows, static_cast<std::uint8_t>(begun.epoch), place},
+        Bytes(row.begin(), row.end()));
+    Writer(digests).raw(wire::short_digest_of(row));
+  }
+  whole.rows.digests = digests;
+  hear_frames(begun);
+  hear_rows(begun);
+  EXPECT_EQ(receiver.latest_sent(), bodies.size());
+}
+
 // A new broadcaster starts with the last reports of the old one.
 TEST_F(LargeReports, AreMissedOnceALaterBlockGoesBeyondThoseThatItRepeats) {
   const Aired lacking = next();

@@ -85,6 +85,9 @@ void SealFlow::count_missed(wire::PacketId id) {
 std::optional<wire::Block> SealFlow::add(const wire::AirPacket& packet, const wire::Seal& seal,
                                          Instant arrival, Bytes& joined) {
   const wire::PacketId id = packet.id;
+  // A sender of a later lineage may have the tag and the numbers of an earlier one.
+  if (seal.label.lineage > lineage_) had_ = {};
+  lineage_ = std::max(lineage_, seal.label.lineage);
   had_[id.number % had_.size()] = had(id, seal);
   count_missed(id);
   if (id.sender == summed_sender_ && system_.involves(id.number)) {

@@ -76,6 +76,7 @@ class SealFlow {
 
   wire::Flow flow_;
   std::size_t window_bytes_ = 0;
+  Lineage lineage_ = 0;         ///< The highest that a true seal has named.
   std::array<Had, 256> had_{};  ///< By the lowest byte of their numbers.
   std::deque<Kept> kept_;       ///< In the order of their coming.
   std::size_t kept_bytes_ = 0;

@@ -103,6 +103,17 @@ TEST_F(Seals, AreMendedByTheirSums) {
   EXPECT_GT(receiver.counters().blocks_repaired, 100);
 }
 
+TEST_F(Seals, AreMendedThoughAnEarlierLineageUsedTheirTagAndNumbers) {
+  for (int block = 0; block < 5; ++block) hear(writer.write(kLabel, noise(10)));
+  wire::BlockLabel later = kLabel;
+  ++later.lineage;
+  SealWriter successor(kFeed, key_with(1), 1500);
+  hear(successor.write(later, noise(10)));
+  const Bytes payload = noise(10);
+  const Air air = with_sums(successor.write(later, payload), 1);
+  EXPECT_THAT(hear(std::span(air).last(1)), ElementsAre(payload));
+}
+
 TEST_F(Seals, FitTheLinkWithTheirSumsAndKeepTheLabel) {
   for (const wire::BlockLabel& label : {kLabel, kNamedLabel}) {
     for (std::size_t size = 1200; size < 2800; ++size) {
