@@ -61,7 +61,7 @@ void SharedParts::take_heartbeat(peers::Heartbeat heartbeat, Instant now) {
   if (std::ranges::count(other_servers(config), heartbeat.name) == 0)
     throw InputError("it knows no other server named " + in_quotes(heartbeat.name));
   highest_air.raise(heartbeat.highest_air);
-  if (heartbeat.survey.asks) uplinks.ask(now);
+  uplinks.take(heartbeat.survey, now);
   holders.heard(heartbeat.name, heartbeat.lineage, {heartbeat.applied, heartbeat.saved});
   learn(heartbeat.lineage, heartbeat.watermarks);
   peers.receive(std::move(heartbeat), now);

@@ -25,7 +25,8 @@ ProbePace::ProbePace(std::uint64_t rate_bits_per_second)
 std::optional<wire::Probe> Prober::take(ProbePace pace, bool asked, Instant now) {
   asked_since_ = asked ? std::optional(asked_since_.value_or(now)) : std::nullopt;
   const std::int64_t asked_for = (now - asked_since_.value_or(now)) / pace.quick;
-  const bool quick = asked && (asked_for < kSlotsInRound || asked_for % kSlotsInRound < kSlotsInRound / 4);
+  const bool quick =
+      asked && (!rests_ || asked_for < kSlotsInRound || asked_for % kSlotsInRound < kSlotsInRound / 4);
   const auto slot_of = [&](Instant time) { return time.time_since_epoch() / pace.quick; };
   const auto after = [&](Instant time) {
     return quick ? Instant((slot_of(time) + 1) * pace.quick) : time + pace.idle;

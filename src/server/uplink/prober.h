@@ -15,7 +15,8 @@ struct ProbePace {
 
 class Prober {
  public:
-  explicit Prober(std::uint32_t uplink) : uplink_(uplink) {}
+  /// Unless it `rests`, it keeps the quick pace for as long as it is asked.
+  explicit Prober(std::uint32_t uplink, bool rests = true) : uplink_(uplink), rests_(rests) {}
 
   /// Call by next(), and when `asked` may have changed.
   std::optional<wire::Probe> take(ProbePace pace, bool asked, Instant now);
@@ -23,6 +24,7 @@ class Prober {
 
  private:
   std::uint32_t uplink_;
+  bool rests_;
   std::uint16_t number_ = 0;
   std::optional<Instant> last_;
   std::optional<Instant> asked_since_;
