@@ -7,6 +7,9 @@
 namespace kestrel::lab::simulate {
 namespace {
 
+/// A new signing key on one channel retires the old one on the others after this long.
+constexpr Duration kOldKeyGrace = 1500ms;
+
 /// The keys that a prefix must give, with one past its limit. It must own up to all others before its end.
 std::vector<std::string> keys_of_prefix(const core::Query& query, const core::CoreAnswer& answer,
                                         const Chronicle& chronicle, ChannelSet heard) {
@@ -88,6 +91,8 @@ void Auditor::started(const core::Remembered& remembered, const ByChannel<Hearin
   heard_ = settings_.channels;
   pins_.clear();
   settled_lineage_ = 1;
+  key_serial_ = remembered.key_serial;
+  key_changed_.reset();
 }
 
 ByChannel<Hearing> Auditor::hearing() const {
@@ -109,6 +114,16 @@ void Auditor::showed(const wire::Block& block) { channels_.at(block.label.channe
 
 void Auditor::advance(Time now) {
   for (const ChannelIndex channel : heard_) channels_[channel].advance(now);
+  retire_keys(now);
+}
+
+void Auditor::retire_keys(Time now) {
+  const std::uint32_t serial =
+      greatest([](const ChannelAuditor& channel) { return channel.tap().key_serial(); });
+  if (std::exchange(key_serial_, serial) < serial) key_changed_ = now;
+  if (!key_changed_ || now - *key_changed_ <= kOldKeyGrace) return;
+  for (const ChannelIndex channel : heard_) channels_[channel].retire_keys_below(serial);
+  key_changed_.reset();
 }
 
 void Auditor::told(const core::CoreEvent& event) {
@@ -193,6 +208,21 @@ void Auditor::count(const core::Query& query, const core::CoreAnswer& answer) {
   if (answer.route == core::Route::kHistory && answer.age > greatest(&ChannelAuditor::cycle))
     ++tally_[name + ", in a later cycle"];
   if (pins_.at(*query.pin).met_gap) ++tally_["pinned answers after a gap"];
+}
+
+void Auditor::check_page(Lineage lineage, const Layout& layout, const core::TerminalCore::HeldPage& page) {
+  const Chronicle& chronicle = truth_.at(lineage);
+  const Value none;
+  for (RecordId id = page.first; const std::vector<Value>& item : page.items()) {
+    const Row* row = chronicle.row_in(page.channel, id++, page.version);
+    for (std::size_t place = 0; row != nullptr && place < item.size(); ++place) {
+      const FieldIndex field = layout.fields(page.group)[place];
+      require(item[place] == (field < row->size() ? (*row)[field] : none),
+              "P2: a cached page has a wrong field {} of {} at version {}", field,
+              std::get<std::string>((*row)[kKeyField]), page.version);
+    }
+  }
+  ++tally_["cached pages compared"];
 }
 
 void Auditor::check_memory(std::size_t bytes) const {

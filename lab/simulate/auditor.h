@@ -4,6 +4,7 @@
 #include "base/record/by_channel.h"
 #include "lab/simulate/channel_auditor.h"
 #include "lab/simulate/real_cycles.h"
+#include "terminal/core/terminal_core.h"
 
 namespace kestrel::lab::simulate {
 
@@ -30,6 +31,7 @@ class Auditor {
   void pinned(core::PinId pin, const core::PinStart& start, Time now);
 
   void check(const core::Query& query, const core::CoreAnswer& answer, Time now);
+  void check_page(Lineage lineage, const Layout& layout, const core::TerminalCore::HeldPage& page);
   void check_memory(std::size_t bytes) const;
 
   /// Of what it has seen, across restarts.
@@ -47,6 +49,7 @@ class Auditor {
 
   void check_pin(Pin& pin, const core::CoreAnswer& answer, const Chronicle& chronicle, Time now) const;
   void check_age(const core::CoreAnswer& answer, ChannelSet channels, Time now);
+  void retire_keys(Time now);
   void check_gap(const core::CoreAnswer& answer, Time now) const;
   /// The newest report that every channel without a gap has had, or that one of them had 5 s ago.
   [[nodiscard]] Position due(Time now) const;
@@ -67,7 +70,9 @@ class Auditor {
   std::deque<ChannelAuditor> channels_;  ///< By number, heard or not.
   Position floor_;
   std::map<core::PinId, Pin> pins_;
-  Lineage settled_lineage_ = 1;  ///< The least that the cache can belong to.
+  Lineage settled_lineage_ = 1;   ///< The least that the cache can belong to.
+  std::uint32_t key_serial_ = 0;  ///< The highest on any channel.
+  std::optional<Time> key_changed_;
 
   AnswerTimes answer_times_;
 };

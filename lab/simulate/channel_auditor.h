@@ -26,6 +26,10 @@ class ChannelAuditor {
   void showed(const wire::Block& block);
   void advance(Time now);
   void told(const core::CoreEvent& event);
+  void retire_keys_below(std::uint32_t serial) {
+    tap_.retire_keys_below(serial);
+    sure_.retire_keys_below(serial);
+  }
 
   /// For an answer that reads this channel at the terminal's version.
   void check_gap(const core::CoreAnswer& answer, Time now) const;

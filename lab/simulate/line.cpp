@@ -29,7 +29,7 @@ void AirLine::carry(const std::vector<Bytes>& air, Time now, InFlight& in_flight
     }
     if (loses(now) || (now < block_end_ && traffic == blocked_)) continue;
     const Duration late = (dice_.chance(weather_.reordered) ? dice_.span(1ms, 500ms) : 0ms) +
-                          (now < lag_end_ ? lag_ : 0ms) +
+                          (now < lag_end_ ? lag_ : 0ms) + held_for(packet, now) +
                           (now < page_delay_end_ && traffic == wire::Traffic::kBulk ? page_delay_ : 0ms);
     in_flight.emplace(now + delay_ + late, maltreated(datagram));
     if (dice_.chance(weather_.duplicated)) in_flight.emplace(now + delay_ + dice_.span(1ms, 15s), datagram);
@@ -58,7 +58,14 @@ void AirLine::delay_pages(Time until, Duration extra) {
 
 void AirLine::clear_up(double loss) {
   weather_ = {.loss = loss};
-  burst_end_ = fade_end_ = lag_end_ = block_end_ = forging_end_ = page_delay_end_ = {};
+  burst_end_ = fade_end_ = lag_end_ = block_end_ = forging_end_ = page_delay_end_ = holdup_.until = {};
+}
+
+Duration AirLine::held_for(const wire::AirPacket& packet, Time now) const {
+  const std::uint64_t chosen =
+      holdup_.flows >> static_cast<unsigned>(packet.id.flow) & holdup_.channels >> packet.channel;
+  if (now >= holdup_.until || (chosen & 1U) == 0) return 0ms;
+  return holdup_.stalls ? holdup_.until - now : holdup_.delay;
 }
 
 bool AirLine::loses(Time now) {

@@ -38,12 +38,22 @@ class AirLine {
   void block(wire::Traffic traffic, Time until);
   /// Holds up the blocks of pages, and lets the rest by.
   void delay_pages(Time until, Duration extra);
+  /// Some flows of some channels come late, and the rest pass them.
+  struct Holdup {
+    std::uint64_t flows = 0;     ///< A bit for each.
+    std::uint64_t channels = 0;  ///< Likewise.
+    Time until{};
+    Duration delay{};
+    bool stalls = false;  ///< They then come all at once when it ends.
+  };
+  void hold_up(const Holdup& holdup) { holdup_ = holdup; }
   /// Sends false repair packets ahead of each true one.
   void forge_repair(Time until) { forging_end_ = until; }
   void clear_up(double loss);
 
  private:
   bool loses(Time now);
+  [[nodiscard]] Duration held_for(const wire::AirPacket& packet, Time now) const;
   Bytes maltreated(Bytes datagram);
   Bytes forged(wire::AirPacket packet);
 
@@ -62,6 +72,7 @@ class AirLine {
   Time forging_end_{};
   Time page_delay_end_{};
   Duration page_delay_{};
+  Holdup holdup_;
 };
 
 }  // namespace kestrel::lab::simulate

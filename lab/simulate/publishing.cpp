@@ -161,7 +161,7 @@ void Publishing::take_run(Mark mark, const std::string& run) {
   ++tally_["runs opened"];
   last_of_run_[run] = 0;
   Connection& connection = connections_[tries_.at(mark).connection];
-  if (connection.opening != mark) return;
+  if (!connection.run.empty()) return;
   connection.opening.reset();
   connection.run = run;
   connection.next = 1;

@@ -104,7 +104,8 @@ const char* ServerFaults::trouble_speed(std::size_t victim, Time until) {
 
 const char* ServerFaults::trouble_clocks(std::size_t victim, Time until) {
   if (dice_.chance(0.5)) {
-    set(victim, &Troubles::wall_error, dice_.pick({1, -1}) * dice_.span(300ms, 10h), until);
+    const Duration size = dice_.span(300ms, 10h);
+    set(victim, &Troubles::wall_error, dice_.pick({1, -1}) * size, until);
     return "steps of one server's clock";
   }
   const Duration error = -dice_.span(300ms, 10h);

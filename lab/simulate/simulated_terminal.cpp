@@ -52,8 +52,19 @@ core::Outcome SimulatedTerminal::ask(core::ReadId read, Time now) {
     auditor_.check(reads_.at(read), *answer, now);
     require(wall_step_ <= kMaxSnapshotAge || !is_ahead(now),
             "P4: an answer while the clock says that it is old");
+    if (now >= next_look_at_pages_) check_pages(answer->lineage, now);
   }
   return outcome;
+}
+
+void SimulatedTerminal::check_pages(Lineage lineage, Time now) {
+  const Layout layout(*core_->schema());
+  next_look_at_pages_ = now + 1s;
+  core_->each_page([&](const core::TerminalCore::HeldPage& page) {
+    auditor_.check_page(lineage, layout, page);
+    // Decoding takes time, so a large cache is compared less often.
+    next_look_at_pages_ += 40ms;
+  });
 }
 
 void SimulatedTerminal::close(core::ReadId read) {

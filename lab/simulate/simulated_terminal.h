@@ -57,12 +57,14 @@ class SimulatedTerminal {
   [[nodiscard]] bool is_ahead(Time now) const;
   void choose_disk(Disk disk);
   void pass_on_events();
+  void check_pages(Lineage lineage, Time now);
 
   Dice dice_;
   core::CoreSettings settings_;
   Auditor auditor_;
   Instant booted_;
   Duration wall_step_{};  ///< Still to be put back.
+  Time next_look_at_pages_{};
   std::unique_ptr<core::TerminalCore> core_;
   std::map<core::ReadId, core::Query> reads_;
   std::vector<core::Remembered> written_{core::Remembered{}};  ///< All that the disk has held.

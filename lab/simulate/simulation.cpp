@@ -27,9 +27,10 @@ std::size_t draw_records(Dice& dice, Market market) {
 broadcast::AirSettings draw_air(Dice& dice, const Traffic& traffic, std::size_t records, Market market,
                                 bool live) {
   const std::size_t data_bytes = records * traffic.record_bytes();
+  const double cycle_seconds = dice.spread(4, 15);
   broadcast::AirSettings air{
       .rate_bits_per_second = static_cast<std::uint64_t>(
-          std::max(dice.spread(4e5, 2e6), static_cast<double>(data_bytes) * 8 / dice.spread(4, 15))),
+          std::max(dice.spread(4e5, 2e6), static_cast<double>(data_bytes) * 8 / cycle_seconds)),
       .max_packet_bytes = dice.pick<std::size_t>({576, 1200, 1500, 1500, 1500, 9000}),
       .terminal_cache_bytes = dice.chance(0.3) ? kAmpleCacheBytes : dice.count(150'000, 2'000'000),
       .history_share = dice.pick({0.05, 0.05, 0.15}),
@@ -73,10 +74,10 @@ class Run {
         between_faults_(dice_.span(2s, 100s)),
         between_hostile_batches_(dice_.pick<Duration>({10s, 40s, 1000h, 1000h})),
         cluster_(draw_cluster(dice_.fork())),
+        connections_(cluster_.servers + dice_.below(3)),
         exchange_(
             dice_.fork(), air_, channels_.first_schema(), traffic_.first_rows(),
-            [this](const Chronicle& chronicle) { return publish(chronicle); }, cluster_,
-            cluster_.servers + dice_.below(3)),
+            [this](const Chronicle& chronicle) { return publish(chronicle); }, cluster_, connections_),
         faults_(dice_.fork(), exchange_, std::bind_front(&Run::tell, this)) {
     exchange_.cluster().on_warning = [this](std::size_t server, const std::string& warning) {
       tell("", fmt::format("{}: {}", server_name(server), warning));
@@ -88,8 +89,9 @@ class Run {
     for (const std::size_t cache :
          {air_.terminal_cache_bytes, dice_.count(100'000, 5'000'000) + channels_.further_cache_bytes()}) {
       const Dish dish = channels_.draw_dish();
-      sites_.push_back(
-          std::make_unique<Site>(dice_.fork(), exchange_.truth(), traffic_, cache, dish, result_.tally));
+      sites_.push_back(std::make_unique<Site>(dice_.fork(), Dice(seed, 49 + sites_.size()),
+                                              live_ && (seed + sites_.size()) % 2 == 0, exchange_.truth(),
+                                              traffic_, cache, dish, result_.tally));
       tell("", fmt::format("a terminal with a cache of {} bytes, {}", cache, dish.describe()));
     }
     tell("",
@@ -333,6 +335,7 @@ class Run {
   Duration between_faults_;
   Duration between_hostile_batches_;
   ClusterSettings cluster_;
+  std::size_t connections_;
   Exchange exchange_;
   ServerFaults faults_;
   std::vector<std::unique_ptr<Site>> sites_;

@@ -9,17 +9,24 @@ TerminalClocks draw_clocks(Dice& dice) {
   return {.drift = dice.pick({0.0, 1e-4, -1e-4}), .wall_error = dice.up_to(3s) - 1500ms};
 }
 
+core::CoreSettings keeping(bool keeps, const Traffic& traffic, core::CoreSettings settings) {
+  if (keeps) settings.keep = {traffic.key(0).substr(0, 1)};
+  return settings;
+}
+
 }  // namespace
 
-Site::Site(Dice dice, const Truth& truth, const Traffic& traffic, std::size_t cache_bytes, const Dish& dish,
-           Tally& tally)
+Site::Site(Dice dice, Dice flow_dice, bool keeps, const Truth& truth, const Traffic& traffic,
+           std::size_t cache_bytes, const Dish& dish, Tally& tally)
     : dice_(dice),
+      flow_dice_(flow_dice),
       tally_(tally),
-      desk_{dice_.fork(),
-            truth,
-            dish.tuned(desk_settings(cache_bytes, dice_.pick<Duration>({0ms, 270ms}))),
-            draw_clocks(dice_),
-            {}},
+      desk_{
+          dice_.fork(),
+          truth,
+          keeping(keeps, traffic, dish.tuned(desk_settings(cache_bytes, dice_.pick<Duration>({0ms, 270ms})))),
+          draw_clocks(dice_),
+          {}},
       trader_(dice_.fork(), desk_, traffic, tally),
       carriers_(dish.carriers.size()),
       between_mishaps_(dice_.span(3s, 60s)),
@@ -69,6 +76,19 @@ void Site::stir(const Schema& schema, Time now, Duration step, const Narrator& t
   trader_.browse(schema, now, step);
   if (dice_.happens(step, between_mishaps_)) start_mishap(now, tell);
   if (carriers_ > 1 && dice_.happens(step, between_mishaps_)) trouble_carriers(now, tell);
+  if (flow_dice_.happens(step, 2 * between_mishaps_)) hold_up_flows(now, tell);
+}
+
+void Site::hold_up_flows(Time now, const Narrator& tell) {
+  const AirLine::Holdup holdup{.flows = flow_dice_.bits(),
+                               .channels = flow_dice_.chance(0.5) ? flow_dice_.bits() : UINT64_MAX,
+                               .until = now + flow_dice_.span(1s, 25s),
+                               .delay = flow_dice_.span(100ms, 8s),
+                               .stalls = flow_dice_.chance(0.3)};
+  for (AirLine& line : lines_) line.hold_up(holdup);
+  tell(holdup.stalls ? "stalls of some flows" : "spells with some flows late",
+       fmt::format("flows {:09b} of channels {:016b}, by {:.2f} s until {:.3f}", holdup.flows % 512,
+                   holdup.channels % 65'536, seconds(holdup.delay), seconds(holdup.until)));
 }
 
 void Site::trouble_carriers(Time now, const Narrator& tell) {
@@ -104,7 +124,8 @@ void Site::start_mishap(Time now, const Narrator& tell) {
     replay_delay_ = 1s + 2 * length;
     tell("replays", fmt::format("{:.2f} s late", seconds(replay_delay_)));
   } else if (draw == 6) {
-    const Duration step = dice_.pick({1, -1}) * dice_.span(1s, 10h);
+    const Duration size = dice_.span(1s, 10h);
+    const Duration step = dice_.pick({1, -1}) * size;
     desk_.step_wall(step, now);
     wall_wrong_until_ = now + length;
     tell("wall clock steps", fmt::format("by {:.2f} s, for {}", seconds(step), lasting));

@@ -11,8 +11,9 @@ namespace kestrel::lab::simulate {
 
 class Site {
  public:
-  Site(Dice dice, const Truth& truth, const Traffic& traffic, std::size_t cache_bytes, const Dish& dish,
-       Tally& tally);
+  /// It keeps some of the market if `keeps`. `flow_dice` are for the spells in which some flows are late.
+  Site(Dice dice, Dice flow_dice, bool keeps, const Truth& truth, const Traffic& traffic,
+       std::size_t cache_bytes, const Dish& dish, Tally& tally);
 
   void step(const std::vector<Bytes>& air, Time now);
   /// Starts reads, and now and then a mishap.
@@ -29,6 +30,7 @@ class Site {
  private:
   void start_mishap(Time now, const Narrator& tell);
   void trouble_carriers(Time now, const Narrator& tell);
+  void hold_up_flows(Time now, const Narrator& tell);
   void switch_off(Time until, const Narrator& tell);
   void restart(Time now);
   void count_since_start(Time now);
@@ -36,6 +38,7 @@ class Site {
   void keep_for_replay(const std::vector<Bytes>& air, Time now);
 
   Dice dice_;
+  Dice flow_dice_;
   Tally& tally_;
   SimulatedTerminal desk_;
   Trader trader_;

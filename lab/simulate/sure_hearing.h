@@ -35,6 +35,7 @@ class SureHearing {
     return ended;
   }
 
+  void retire_keys_below(std::uint32_t serial) { tap_.retire_keys_below(serial); }
   [[nodiscard]] const Tap& tap() const { return tap_; }
 
  private:

@@ -30,7 +30,9 @@ class Tap {
   void vouch_for(const wire::Frame& frame) { evidence_.note(frame); }
   /// For a tap beside a terminal, so that both give up old packets at the same moments.
   void advance(Time now);
+  void retire_keys_below(std::uint32_t serial) { receiver_.retire_keys_below(serial); }
 
+  [[nodiscard]] std::uint32_t key_serial() const { return receiver_.key_serial(); }
   [[nodiscard]] Lineage lineage() const { return lineage_; }
   /// Whether every part of this version's report has come, in the highest lineage heard. Repair is left out.
   [[nodiscard]] bool has_report(Version version) const { return whole_.contains(version); }

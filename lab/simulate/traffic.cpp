@@ -208,9 +208,10 @@ std::int64_t Traffic::number(Style style, const Value& before) {
       return 100;
     case Style::kFewChoices:
       return dice_.between(0, 5) * std::int64_t{1000};
-    case Style::kWalk:
-      return (previous != nullptr ? *previous : dice_.between(0, 9999) * 25) +
-             dice_.between(-3, 3) * std::int64_t{25};
+    case Style::kWalk: {
+      const std::int64_t start = previous != nullptr ? *previous : dice_.between(0, 9999) * 25;
+      return start + dice_.between(-3, 3) * std::int64_t{25};
+    }
     case Style::kExtreme:
       return dice_.pick<std::int64_t>({INT64_MIN, INT64_MAX, INT64_MIN + 1, 0, -1});
     default:

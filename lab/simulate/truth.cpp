@@ -42,6 +42,7 @@ void Chronicle::rewind(Version version, Schema schema) {
   made_.resize(version + 1);
   for (auto& [key, versions] : rows_) versions.erase(versions.upper_bound(version), versions.end());
   for (auto& [key, versions] : ids_) versions.erase(versions.upper_bound(version), versions.end());
+  for (auto& [slot, versions] : tenants_) versions.erase(versions.upper_bound(version), versions.end());
 }
 
 std::optional<RecordId> Chronicle::id_if_untouched(const std::string& key, Version after,
@@ -51,6 +52,16 @@ std::optional<RecordId> Chronicle::id_if_untouched(const std::string& key, Versi
   const auto [placed, id] = *std::prev(ids->second.upper_bound(through));
   const Version written = std::prev(rows_.at(key).upper_bound(through))->first;
   return std::max(placed, written) <= after ? std::optional(id) : std::nullopt;
+}
+
+const Row* Chronicle::row_in(ChannelIndex channel, RecordId id, Version version) const {
+  const auto slot = tenants_.find({channel, id});
+  if (slot == tenants_.end() || slot->second.upper_bound(version) == slot->second.begin()) return nullptr;
+  const std::string& key = std::prev(slot->second.upper_bound(version))->second;
+  const Row& found = row(key, version);
+  const bool has_left = found.empty() || channel_of(key, version) != channel ||
+                        std::prev(ids_.at(key).upper_bound(version))->second != id;
+  return has_left ? nullptr : &found;
 }
 
 const Row& Chronicle::row(const std::string& key, Version version) const {

@@ -21,8 +21,12 @@ class Chronicle {
   void commit(const Batch& batch, FeedTime time, std::optional<Time> made = std::nullopt);
   /// Notes what the feed clock read at the head. Stamps stall ahead of it after it has been set back.
   void note_reading(FeedTime reading) { readings_[head()] = reading; }
-  /// Notes the id that a key has in its channel, from the head on. Only the check of reloading looks at it.
-  void place(const std::string& key, RecordId id) { ids_[key][head()] = id; }
+  /// Notes the id that a key has in its channel, from the head on. No check of an answer's values looks at
+  /// it.
+  void place(const std::string& key, RecordId id) {
+    ids_[key][head()] = id;
+    tenants_[{channel_of(key, head()), id}][head()] = key;
+  }
   /// Notes a frame of the bulk streams as it really aired. Only the check of reloading looks at it.
   void note_aired(ByteView frame) { aired_.insert(hash_of(frame)); }
   /// Call before the commit that brings it.
@@ -44,6 +48,8 @@ class Chronicle {
   [[nodiscard]] bool has_reached(Version version, FeedTime wanted) const;
   /// Empty if the key is absent.
   [[nodiscard]] const Row& row(const std::string& key, Version version) const;
+  /// Null if no key is in that slot.
+  [[nodiscard]] const Row* row_in(ChannelIndex channel, RecordId id, Version version) const;
   /// The id of a listed key, unless it was written or moved after `after`, up to `through`.
   [[nodiscard]] std::optional<RecordId> id_if_untouched(const std::string& key, Version after,
                                                         Version through) const;
@@ -62,6 +68,7 @@ class Chronicle {
   std::vector<Time> made_{Time()};
   std::map<std::string, std::map<Version, Row>> rows_;
   std::map<std::string, std::map<Version, RecordId>> ids_;
+  std::map<std::pair<ChannelIndex, RecordId>, std::map<Version, std::string>> tenants_;
   std::unordered_set<std::size_t> aired_;
 };
 
