@@ -8,6 +8,7 @@
 #include "base/record/limits.h"
 #include "format/wire/packet.h"
 #include "server/store/test_support.h"
+#include "server/uplink/uplink_watch.h"
 
 namespace kestrel::uplink {
 namespace {
@@ -204,6 +205,25 @@ TEST_F(TransmitterTest, HoldsItsQueueOnceItsLeaseHasEnded) {
   commit_nothing();
   transmitter.make_packets();
   EXPECT_GT(send_for(20ms), 0.98);
+}
+
+TEST_F(TransmitterTest, LeavesRoomAtTheQuickPaceWhileAnyOtherServerMayProbeSo) {
+  settings::ServerConfig config;
+  config.servers.resize(3);
+  UplinkWatch watch(config, transmitter);
+  const ProbePace pace(transmitter.rate_bits_per_second());
+  failover::Survey other;
+  other.asked = true;
+  Instant now = time;
+  int own_probes = 0;
+  for (const Instant end = now + 10s; now < end; now += pace.quick) {
+    watch.take(other, now);
+    own_probes += watch.take_probe(now) ? 1 : 0;
+    ASSERT_LE(watch.next_probe(), now + pace.quick);
+  }
+  EXPECT_LE(own_probes, 10s / pace.idle + 1);
+  watch.take_probe(now += 5s);
+  EXPECT_EQ(watch.next_probe(), now + pace.idle);
 }
 
 }  // namespace

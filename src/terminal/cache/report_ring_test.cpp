@@ -172,5 +172,19 @@ TEST_F(Rings, AKeyThatWasRemovedFromAPageOnItsWayIsAbsent) {
   EXPECT_EQ(places[0].id, std::nullopt);
 }
 
+TEST_F(Rings, GiveNoCopyAVersionThatTheirReportsDoNotLeadTo) {
+  run(10);
+  ReportRing& ring = rings[kFirstSection];
+  ring.pop();
+  for (const auto& [from, to] :
+       {std::pair(ring.head(), ring.head() - 1), std::pair(ring.start() - 1, ring.head()),
+        std::pair(ring.head(), ring.head() + 1)}) {
+    std::vector<ItemCopy> items = items_at(from, kFirstGroup);
+    std::vector<KeyCopy> keys{{numbered_key(0), from}};
+    EXPECT_THROW(roll_forward(layout, ring, items, to), FormatError);
+    EXPECT_THROW(roll_forward(ring, keys, to), FormatError);
+  }
+}
+
 }  // namespace
 }  // namespace kestrel::core
