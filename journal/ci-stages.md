@@ -107,3 +107,8 @@ No single spot is hot in them. In a sample of `core_test`, coding and training p
 | Remember the signatures that have been checked. | libsodium is 48% of a plain `FailoverSimulation`, but the sanitizers do not slow it. | Not built |
 
 No whole run has been timed since.
+
+## Real servers after the builds
+
+Every ready stage used to start at once, so the tests of real servers shared their cores and their disk with compilers, unit tests and fuzzers. Servers take 0.3 s of
+silence for a lost broadcaster, and met faults that no test had planned. Those stages now wait for the rest. Only clang-tidy may still run beside them, at the lowest priority.
