@@ -78,3 +78,23 @@ def test_a_kept_record_that_the_live_code_cannot_pack_is_answered_at_once(make_f
         wait_until(lambda: are_at_hand(next(steps)), "the kept pages")
         if not are_at_hand(0):
             pytest.fail("the longer records wait for the air")
+
+
+@known_fault("old values get a fifth of their own channel's air, however idle the link is")
+def test_a_snapshot_outlasts_a_removal_in_a_small_channel(make_feed, tmp_path):
+    dice, small = random.Random(1), [f"A{n:03}" for n in range(900)]
+    records = "symbol,bid,token\n" + "".join(
+        f"{key},1.00,{dice.randbytes(200).hex()}\n" for key in [*small, *(f"K{n:05}" for n in range(30_000))]
+    )
+    schema = {**SCHEMA, "fields": [*SCHEMA["fields"], {"name": "token", "type": "bytes"}]}
+    feed = make_feed("--channel", "small=A", schema=schema, records=records, rate=4_000_000)
+    with terminal_with(feed, tmp_path, "") as terminal:
+        terminal.read(small, timeout=DEADLINE_S)
+        snapshot = terminal.pin()
+        snapshot.read(small[:1], timeout=DEADLINE_S)
+        feed.redis().delete(*small)
+        wait_until(lambda: not terminal.read(small[:1], timeout=DEADLINE_S)[small[0]], "the removal")
+        try:
+            assert all(snapshot.read(small, timeout=DEADLINE_S).values())
+        except library.Aborted as error:
+            pytest.fail(str(error))
