@@ -11,6 +11,7 @@ rehearsal cleared the table but not the names.
 
 **Fix.** A row has the rights that all its good credentials had. A restore gives it the default deadline and says so, and refuses
 its name without a file. Any `--publishers` closes the feed. A rehearsal clears the names.
+A restore that would leave the feed open is refused if credentials lie beside the bundle.
 
 **On the way.** The test of earlier releases' backups gave an empty `--publishers` for open feeds, and then could not log in. It
 now leaves the option out.

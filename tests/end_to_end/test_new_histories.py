@@ -14,6 +14,7 @@ import tomllib
 from pathlib import Path
 
 import pytest
+import redis
 
 from air_decoder import Seat, packets_of
 from harness import KESTREL, SCHEMA, kestrel, wait_until
@@ -126,6 +127,36 @@ def test_a_rebuild_with_an_offline_root_key_is_clear_only_on_the_operators_word(
     rebuild = "create", tmp_path / "rebuilt", "--root", root, "--schema", tmp_path / "schema.json"
     assert "--encrypted" in kestrel(*rebuild, check=False).stderr
     kestrel(*rebuild, "--clear-air")
+
+
+def test_a_restore_with_an_old_root_key_encrypts_on_the_operators_word_and_marks_it(make_feed, tmp_path):
+    feed = make_feed()
+    kestrel("backup", "--config", feed.servers[0].config, tmp_path / "backup")
+    restore = (
+        "restore",
+        "--config",
+        feed.servers[0].config,
+        tmp_path / "backup",
+        "--seats",
+        write_list(tmp_path, {1: "*"}),
+    )
+    assert "has no seats" in kestrel(*restore, check=False).stderr
+    lose(*feed.servers)
+    kestrel(*restore)
+    assert tomllib.loads((feed.folder / "root.key").read_text())["has_seats"]
+    assert_encrypted(feed.start(), tmp_path)
+
+
+def test_a_backup_from_before_the_first_publisher_does_not_open_the_feed(make_feed, tmp_path):
+    feed = make_feed()
+    at = "--config", feed.servers[0].config
+    kestrel("backup", *at, tmp_path / "backup")
+    kestrel("publisher", "add", "quotes", *at)
+    lose(*feed.servers)
+    assert "--publishers ''" in kestrel("restore", *at, tmp_path / "backup", check=False).stderr
+    kestrel("restore", *at, tmp_path / "backup", "--publishers", "")
+    with pytest.raises(redis.AuthenticationError):
+        feed.start().redis().hset("NEW", "volume", 1)
 
 
 def test_a_used_seat_number_is_refused(make_feed, tmp_path):

@@ -43,6 +43,14 @@ SettledState settle_authority(const settings::ServerConfig& server, checkpoint::
   }
   require_current_key(server, key_serial);
   std::string lines = settle_seats(server, state.store.schema().channels, past, memories, word, restored);
+  if (past == Past::kMayBeLost && restored.state.controls.publishers.is_open() &&
+      server.publishers.sections.empty() && word.has_credential_files && !word.publishers &&
+      std::ranges::none_of(memories, &Memory::is_live)) {
+    throw InputError(
+        "anybody may publish in that state, but there are credentials beside the bundle. Give --publishers "
+        "'' "
+        "and add the publishers again afterwards, or move those files away if the feed never had any");
+  }
   if (past != Past::kOfAnotherFeed)
     lines += lines_about(settle_credentials(server, restored.state.controls.publishers, word.publishers));
   // Receipts from the old history must not answer retries in the new one.
@@ -50,7 +58,8 @@ SettledState settle_authority(const settings::ServerConfig& server, checkpoint::
   restored.state.silence.doubt_all(restored.state.controls.publishers);
   restored.state.starts_lineage = true;
   state.server_state = sequencer::encode_server_state(restored.state);
-  return {std::move(state), {key_serial, word.heard.lineage}, lines};
+  const bool is_unmarked = word.root && !word.root->has_seats && restored.state.seats.exists();
+  return {std::move(state), {key_serial, word.heard.lineage}, lines, is_unmarked ? word.root_file : ""};
 }
 
 }  // namespace kestrel::admin

@@ -10,9 +10,11 @@ namespace kestrel::admin {
 /// What the operator says, since no disk may know it.
 struct OperatorsWord {
   std::optional<settings::RootKey> root;
+  std::filesystem::path root_file;
   bool root_is_in_service = false;  ///< It is the file that `kestrel seats prepare` would have marked.
   peers::AirRank heard;             ///< By terminals. The key's serial is zero if it is not given.
   std::optional<std::vector<std::string>> publishers;
+  bool has_credential_files = false;  ///< Beside the bundle, where `kestrel publisher` puts them.
   std::filesystem::path seat_list;
   std::size_t confirmed_returns = 0;  ///< Of seats that have been cut off.
   bool clear_air = false;
@@ -27,8 +29,9 @@ enum class Past : std::uint8_t {
 /// A state from which a history may begin.
 struct SettledState {
   checkpoint::Checkpoint state;
-  peers::AirRank heard;  ///< With the serial of the current signing key.
-  std::string lines;     ///< For the operator.
+  peers::AirRank heard;                 ///< With the serial of the current signing key.
+  std::string lines;                    ///< For the operator.
+  std::filesystem::path unmarked_root;  ///< A root.key that has yet to record the seats of this state.
 };
 
 /// Merges into `state` all that the `memories` and the operator know. Encryption, revocations, used seat

@@ -11,6 +11,7 @@
 #include "server/status/server_reports.h"
 #include "server/uplink/highest_air.h"
 #include "tools/admin/backup.h"
+#include "tools/admin/create_feed.h"
 #include "tools/admin/salvage.h"
 #include "tools/admin/unfinished_start.h"
 
@@ -37,6 +38,15 @@ bool has_certificates(const settings::ServerConfig& server) {
     return false;
   }
   return true;
+}
+
+/// A file on a read-only medium must not hold up a restore.
+void record_seats(const std::filesystem::path& root_file) {
+  try {
+    change_root_key(root_file, [](settings::RootKey& key) { key.has_seats = true; });
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("add `has_seats = true` to {} before any rebuild: {}", root_file.string(), error.what());
+  }
 }
 
 std::string describe_loss(const std::optional<cluster::LogPosition>& log) {
@@ -241,6 +251,7 @@ Lineage Restoration::begin(SettledState& settled) {
       std::max({heard.lineage, state.lineage, highest_known(heard.key_serial)}), os::wall_now());
   state.servers = config_.servers_revision > 0 ? config::encode_server_list(config_.list()) : "";
   stage(state);
+  if (!settled.unmarked_root.empty()) record_seats(settled.unmarked_root);
   cluster::RestoreOrder order{{state.lineage, state.store.version()}, left_out_, {}, config_.list()};
   for (const std::size_t server : answering_) order.recipients.push_back(config_.servers[server].name);
   // If the others can go on alone, a permit on a stopped disk could only grow old.

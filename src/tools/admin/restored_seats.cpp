@@ -27,6 +27,8 @@ void keep_used_numbers(const seats::SeatState& known, seats::SeatState& state) {
 
 /// For a feed of whose seats nothing is known.
 void require_clear_feed(const OperatorsWord& word, bool knows_all) {
+  if (knows_all && !word.seat_list.empty())
+    throw InputError("the running feed has no seats: leave out --seats");
   if (!word.seat_list.empty()) {
     throw InputError(
         "neither that state nor these servers have the seats' keys. Give the feed's root.key as --root");
@@ -60,12 +62,13 @@ std::string settle_seats(const settings::ServerConfig& config, const ChannelTabl
     return {};
   }
 
+  const bool knows_all = std::ranges::any_of(memories, &Memory::is_live);
   seats::SeatChange change = new_seat_change(config);
-  if (word.root && (word.root->has_seats || !word.seat_list.empty()))
+  if (word.root && (word.root->has_seats || (!knows_all && !word.seat_list.empty())))
     change.master = seats_master(*word.root);
   if (known.exists()) change.master = known.master;
   if (!change.master) {
-    require_clear_feed(word, !memories.empty() && memories.back().is_live);
+    require_clear_feed(word, knows_all);
     return {};
   }
   if (word.seat_list.empty())

@@ -12,7 +12,7 @@ void LineageFlags::declare(CLI::App& app) {
       ->delimiter(',')
       ->allow_extra_args(false);
   CLI::Option* root = app.add_option(
-      "--root", root_file_,
+      "--root", word_.root_file,
       "The feed's root.key, which records the current signing key. By default, the one beside the bundle");
   app.add_option("--key-serial", word_.heard.key_serial,
                  "The `last_serial` in root.key, if that file is kept elsewhere")
@@ -35,11 +35,16 @@ void LineageFlags::declare(CLI::App& app) {
 admin::OperatorsWord LineageFlags::word(const settings::ServerConfig& config,
                                         const std::filesystem::path& config_file) const {
   const std::filesystem::path beside = admin::root_key_beside(config_file);
-  if (word_.heard.key_serial != 0 || (root_file_.empty() && !exists(beside))) return word_;
-  const std::filesystem::path file = root_file_.empty() ? beside : root_file_;
+  admin::OperatorsWord word = word_;
+  std::error_code unlisted;
+  word.has_credential_files = std::ranges::any_of(
+      std::filesystem::directory_iterator(beside.parent_path(), unlisted),
+      [](const std::filesystem::directory_entry& each) { return each.path().extension() == ".credential"; });
+  if (word.heard.key_serial == 0 && word.root_file.empty() && exists(beside)) word.root_file = beside;
+  const std::filesystem::path& file = word.root_file;
+  if (file.empty()) return word;
   const settings::RootKey root = settings::read_root_key(file);
   if (root.feed != config.feed) throw InputError(file.string() + " is the root key of another feed");
-  admin::OperatorsWord word = word_;
   word.root = root;
   word.root_is_in_service = (exists(beside) && equivalent(file, beside)) || admin::lies_beside_a_server(file);
   word.heard.key_serial = root.last_serial;

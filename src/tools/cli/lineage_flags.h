@@ -19,7 +19,6 @@ class LineageFlags {
 
  private:
   admin::OperatorsWord word_;
-  std::filesystem::path root_file_;
   std::vector<std::string> confirmed_off_;
 };
 
