@@ -2,6 +2,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "terminal/runtime/standing.h"
 #include "to_python.h"
 
 namespace kestrel::python {
@@ -208,6 +209,12 @@ PortfolioValuer open_portfolio(Terminal& terminal, std::string holdings, const s
   });
 }
 
+/// It keeps the GIL, since taking that back is a wait.
+double checked_age(const Stamp& stamp) {
+  if (const std::optional<Progress> lapse = runtime::lapse_of(stamp)) throw Unavailable(*lapse);
+  return seconds(BootClock::now() - stamp.basis.born);
+}
+
 /// A method that runs without the GIL, and whose result is then converted.
 template <class Owner, class... Arguments>
 auto blocking(auto method) {
@@ -222,6 +229,7 @@ void define(py::module_& module) {
                                "Cancels the calls that were given it, from any thread.")
       .def(py::init())
       .def("cancel", [](std::stop_source& source) { source.request_stop(); });
+  py::class_<Stamp>(module, "Basis").def("checked_age", &checked_age);
   py::class_<Wait>(module, "Wait").def(py::init(&make_wait));
   py::class_<KeyHandle>(module, "Handle", "A key that has been looked up.")
       .def_readonly("key", &KeyHandle::key);

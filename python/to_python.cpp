@@ -128,8 +128,9 @@ void raise_from_library(std::exception_ptr error) {
 py::object class_named(const char* name) { return imported("kestrel.values", name); }
 
 py::object to_python(const Stamp& stamp) {
-  return call(class_named("Stamp"), stamp.lineage, stamp.version, stamp.time.time_since_epoch().count(),
-              seconds(stamp.age), to_python(stamp.silent_publishers), stamp.unfinished_load);
+  return call(class_named("stamp_on"), Stamp(stamp), stamp.lineage, stamp.version,
+              stamp.time.time_since_epoch().count(), seconds(stamp.age), to_python(stamp.silent_publishers),
+              stamp.unfinished_load);
 }
 
 py::object to_python(const Answer& answer, KnownRows* known) {

@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -92,6 +93,17 @@ struct Request {
   bool operator==(const Request&) const = default;
 };
 
+/// For the library's own use: what it needs to check an answer again once it has worked on it.
+struct Basis {
+  class Issuer;
+  std::weak_ptr<const Issuer> issuer;
+  std::uint16_t channels = 0;        ///< A bit for each that was read,
+  std::uint16_t whole_channels = 0;  ///< and for each whose later groups were.
+  bool pinned = false;
+  std::uint64_t gaps = 0;  ///< The issuer's count when the values were taken.
+  BootTime born;           ///< When the age was zero.
+};
+
 /// The one committed version that an answer comes from.
 struct Stamp {
   std::uint64_t lineage = 0;  ///< Answers are ordered by lineage, then version.
@@ -104,6 +116,7 @@ struct Stamp {
   bool unfinished_load = false;
   std::uint32_t schema_version = 0;  ///< Of an answer's own version. The terminal may have heard a later one.
   std::chrono::nanoseconds max_age{};  ///< The age past which the terminal would not have given the answer.
+  Basis basis;
 };
 
 struct Record {

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 
 /** Answers each read from one committed version. Any thread may call it. Close all that it gives out. */
@@ -51,21 +52,30 @@ public final class Terminal extends Owner {
 
       @Override
       public int run(Pointer lent, Pointer context) {
-        try (Snapshot snapshot = new Snapshot(lent, unused -> {})) {
+        var unused = new Semaphore(0);
+        try (Snapshot snapshot = new Snapshot(lent, pointer -> unused.release())) {
           failure = null;
           result = function.apply(snapshot);
           return C.OK;
-        } catch (RuntimeException | Error thrown) {
+        } catch (Throwable thrown) {
           failure = thrown;
           return thrown instanceof KestrelException own ? own.code : C.OK;
+        } finally {
+          // The snapshot ends with this call, and other threads may still be reading it.
+          unused.acquireUninterruptibly();
         }
       }
     };
     int code = use(terminal -> C.kestrel_with_snapshot(terminal, last, null, millis(timeout)));
-    if (last.failure instanceof Error error) throw error;
-    if (last.failure != null) throw (RuntimeException) last.failure;
+    if (last.failure != null) rethrow(last.failure);
     C.check(code);
     return last.result;
+  }
+
+  /** Other languages of the JVM throw checked exceptions without declaring them. */
+  @SuppressWarnings("unchecked")
+  private static <T extends Throwable> void rethrow(Throwable failure) throws T {
+    throw (T) failure;
   }
 
   /** `options` are names and values in turn, as kestrel_portfolio_new takes them. */

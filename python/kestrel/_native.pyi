@@ -10,6 +10,10 @@ class Canceller:
 
     def cancel(self) -> None: ...
 
+class Basis:
+    def checked_age(self) -> float:
+        """Raises Unavailable if the answer may no longer leave."""
+
 class Wait:
     def __init__(
         self, timeout: float, cancel: Optional[Canceller], on_progress: Optional[Callable[[Progress], object]]

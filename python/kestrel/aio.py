@@ -8,23 +8,34 @@ from __future__ import annotations
 import asyncio
 import functools
 import math
-from collections.abc import AsyncIterator, Callable, Coroutine
+import os
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
+from operator import attrgetter
 from typing import Any, Optional, Union
 
 from kestrel import terminal
-from kestrel._native import Canceller, Handle
+from kestrel._last_check import LastCheck
+from kestrel._native import Canceller, Handle, Wait
 from kestrel.terminal import Keys, Names, Result
 from kestrel.values import Answer, Cancelled, Field, Stamp, Status, Update, Valuation
 
-# A call may wait for minutes, so none may queue behind another. Threads start only as they are needed.
-_THREADS = ThreadPoolExecutor(max_workers=100_000, thread_name_prefix="kestrel")
+
+@functools.lru_cache(maxsize=1)
+def _threads(process: int) -> ThreadPoolExecutor:
+    """A call may wait for minutes, so none may queue behind another. A forked child needs its own threads."""
+    return ThreadPoolExecutor(max_workers=100_000, thread_name_prefix="kestrel")
 
 
 async def _on_thread(call: Callable[..., Result], *arguments: Any, **options: Any) -> Result:
-    work = functools.partial(call, *arguments, **options)
-    return await asyncio.get_running_loop().run_in_executor(_THREADS, work)
+    def work() -> Result:
+        try:
+            return call(*arguments, **options)
+        except StopIteration as error:  # A future cannot take it. Python does the same for a coroutine.
+            raise RuntimeError("the function raised StopIteration") from error
+
+    return await asyncio.get_running_loop().run_in_executor(_threads(os.getpid()), work)
 
 
 async def _cancellable(call: Callable[..., Result], *arguments: Any, **options: Any) -> Result:
@@ -35,25 +46,71 @@ async def _cancellable(call: Callable[..., Result], *arguments: Any, **options: 
         canceller.cancel()
 
 
+async def _checked(
+    call: Callable[..., Result], timeout: float, stamp_of: Callable[[Result], Stamp] = attrgetter("stamp")
+) -> Result:
+    check = LastCheck(timeout)
+    while not check.passes(stamp_of(result := await _cancellable(call, timeout=check.time_left))):
+        continue
+    return result
+
+
+def _reusable(names: Any) -> Any:
+    """A call may be made again, and an iterator would then be empty."""
+    return list(names) if isinstance(names, Iterator) else names
+
+
+class _Pieces(AsyncIterator[Answer]):
+    """It is no generator, so after a timeout or a cancellation it goes on from the same piece."""
+
+    def __init__(self, begin: Callable[[], terminal._Pieces]) -> None:
+        self._begin: Optional[Callable[[], terminal._Pieces]] = begin
+        self._blocking: Optional[terminal._Pieces] = None
+
+    async def __anext__(self) -> Answer:
+        if self._begin is None:
+            raise StopAsyncIteration
+        begun = self._blocking or await _on_thread(self._begin)
+        pieces = self._blocking = self._blocking or begun
+        check = LastCheck(pieces._timeout)
+        while True:
+            place = pieces._place
+            piece, after = await _cancellable(
+                lambda cancel: place.piece(Wait(check.time_left, cancel, pieces._on_progress))
+            )
+            if piece is None:
+                await self.aclose()
+                raise StopAsyncIteration
+            if place is pieces._place and check.passes(piece.stamp):
+                pieces._place = after
+                return piece
+
+    async def aclose(self) -> None:
+        self._begin = self._blocking = None
+
+
 class _Reader:
     blocking: Union[terminal.Terminal, terminal.Snapshot]
 
-    async def read(self, keys: Keys, fields: Optional[Names] = None, **options: Any) -> Answer:
-        return await _cancellable(self.blocking.read, keys, fields, **options)
+    async def read(
+        self, keys: Keys, fields: Optional[Names] = None, *, timeout: Optional[float] = None, **options: Any
+    ) -> Answer:
+        call = functools.partial(self.blocking.read, _reusable(keys), _reusable(fields), **options)
+        return await _checked(call, self.blocking._timeout(timeout))
 
-    async def scan(self, prefix: str = "", fields: Optional[Names] = None, **options: Any) -> Answer:
-        return await _cancellable(self.blocking.scan, prefix, fields, **options)
+    async def scan(
+        self,
+        prefix: str = "",
+        fields: Optional[Names] = None,
+        *,
+        timeout: Optional[float] = None,
+        **options: Any,
+    ) -> Answer:
+        call = functools.partial(self.blocking.scan, prefix, _reusable(fields), **options)
+        return await _checked(call, self.blocking._timeout(timeout))
 
-    async def scan_all(
-        self, prefix: str = "", fields: Optional[Names] = None, **options: Any
-    ) -> AsyncIterator[Answer]:
-        canceller = Canceller()
-        try:
-            pieces = await _on_thread(self.blocking.scan_all, prefix, fields, cancel=canceller, **options)
-            while (piece := await _on_thread(lambda: next(pieces, None))) is not None:
-                yield piece
-        finally:
-            canceller.cancel()
+    def scan_all(self, prefix: str = "", fields: Optional[Names] = None, **options: Any) -> _Pieces:
+        return _Pieces(functools.partial(self.blocking.scan_all, prefix, _reusable(fields), **options))
 
 
 class Snapshot(_Reader):
@@ -67,11 +124,19 @@ class Watch:
         self._closed = False
         self._coming: Optional[asyncio.Task[Optional[Update]]] = None
 
-    async def read(self, **options: Any) -> Answer:
-        return await _cancellable(self.blocking.read, **options)
+    async def read(self, *, timeout: float = terminal.DEFAULT_TIMEOUT, **options: Any) -> Answer:
+        return await _checked(functools.partial(self.blocking.read, **options), timeout)
 
     async def next(self, *, timeout: float = terminal.DEFAULT_TIMEOUT) -> Optional[Update]:
         """For one task at a time. After a call that was cancelled, the next update is whole."""
+        check = LastCheck(timeout)
+        while (update := await self._take(check.time_left)) is not None and terminal._has_lapsed(update):
+            self.blocking.start_over()
+            if not check.time_left > 0:
+                return None
+        return update
+
+    async def _take(self, timeout: float) -> Optional[Update]:
         if self._coming is not None:  # A cancelled call may still take an update, which nobody gets.
             await asyncio.wait([self._coming])
             self.blocking.start_over()
@@ -109,8 +174,8 @@ class Portfolio:
     def __init__(self, blocking: terminal.Portfolio) -> None:
         self.blocking = blocking
 
-    async def value(self, **options: Any) -> Valuation:
-        return await _cancellable(self.blocking.value, **options)
+    async def value(self, *, timeout: float = terminal.DEFAULT_TIMEOUT, **options: Any) -> Valuation:
+        return await _checked(functools.partial(self.blocking.value, **options), timeout)
 
 
 class Terminal(_Reader):
@@ -150,10 +215,18 @@ class Terminal(_Reader):
             over.cancel()
 
     async def transact(
-        self, function: Callable[[terminal.Transaction], Result], **options: Any
+        self,
+        function: Callable[[terminal.Transaction], Result],
+        *,
+        timeout: float = terminal.DEFAULT_TIMEOUT,
+        **options: Any,
     ) -> tuple[Result, Stamp]:
         """The function only computes, so it is no coroutine. It runs on the call's thread."""
-        return await _cancellable(lambda cancel: self.blocking.transact(function, cancel=cancel, **options))
+
+        def call(**waiting: Any) -> tuple[Result, Stamp]:
+            return self.blocking.transact(function, **waiting, **options)
+
+        return await _checked(call, timeout, lambda outcome: outcome[1])
 
     async def portfolio(self, holdings: Union[str, bytes], **options: Any) -> Portfolio:
         return Portfolio(await _on_thread(self.blocking.portfolio, holdings, **options))

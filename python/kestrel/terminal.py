@@ -10,10 +10,12 @@ from datetime import datetime, timedelta, timezone
 from typing import Any, Literal, Optional, TypeVar, Union, get_args
 
 from kestrel import _native
+from kestrel._last_check import LastCheck
 from kestrel._native import Canceller, Handle, Wait
 from kestrel.values import Answer, Cancelled, Field, Progress, Stamp, Status, Update, Valuation
 
 Result = TypeVar("Result")
+Stamped = TypeVar("Stamped", Answer, Valuation)
 Names = Iterable[str]
 Keys = Union[Names, Iterable[Handle]]
 Sharing = Literal["automatic", "attached", "private"]
@@ -59,6 +61,19 @@ def _request(
     )
 
 
+def _checked(
+    ask: Callable[[Wait], Stamped], timeout: float, cancel: Optional[Canceller], on_progress: OnProgress
+) -> Stamped:
+    check, wait = LastCheck(timeout), Wait(timeout, cancel, on_progress)
+    while not check.passes((result := ask(wait)).stamp):
+        continue
+    return result
+
+
+def _has_lapsed(update: Update) -> bool:
+    return update.answer is not None and not LastCheck(math.inf).passes(update.answer.stamp)
+
+
 class Transaction:
     """The reads of one function transaction, all at one version. Good only inside that function."""
 
@@ -84,14 +99,21 @@ class Transaction:
 class _Pieces(Iterator[Answer]):
     """It moves on as a piece is returned, so one that an interruption kept from the caller is read again."""
 
-    def __init__(self, place: _native.ScanPlace, wait: Callable[[], Wait]) -> None:
+    def __init__(
+        self, place: _native.ScanPlace, timeout: float, cancel: Optional[Canceller], on_progress: OnProgress
+    ) -> None:
         self._place = place
-        self._wait = wait
+        self._cancel = cancel
+        self._on_progress = on_progress
+        self._timeout = timeout
 
     def __next__(self) -> Answer:
+        check = LastCheck(self._timeout)
         while True:
             place = self._place
-            piece, after = place.piece(self._wait())
+            piece, after = place.piece(Wait(check.time_left, self._cancel, self._on_progress))
+            if piece is not None and not check.passes(piece.stamp):
+                continue
             if place is not self._place:  # Another thread has had it.
                 continue
             if piece is None:
@@ -106,8 +128,8 @@ class _Reader:
     _native: Union[_native.Terminal, _native.Snapshot]
     _default_timeout = DEFAULT_TIMEOUT
 
-    def _wait(self, timeout: Optional[float], cancel: Optional[Canceller], on_progress: OnProgress) -> Wait:
-        return Wait(self._default_timeout if timeout is None else timeout, cancel, on_progress)
+    def _timeout(self, timeout: Optional[float]) -> float:
+        return self._default_timeout if timeout is None else timeout
 
     def read(
         self,
@@ -119,7 +141,10 @@ class _Reader:
         on_progress: OnProgress = None,
     ) -> Answer:
         """Without `fields` it reads whole records."""
-        return self._native.read(_request(keys, fields), self._wait(timeout, cancel, on_progress))
+        request = _request(keys, fields)
+        return _checked(
+            lambda wait: self._native.read(request, wait), self._timeout(timeout), cancel, on_progress
+        )
 
     def scan(
         self,
@@ -139,7 +164,9 @@ class _Reader:
         If the answer's `more` is true, ask again with `after` set to its last key.
         """
         request = _request([], fields, prefix, limit, after, start, end)
-        return self._native.read(request, self._wait(timeout, cancel, on_progress))
+        return _checked(
+            lambda wait: self._native.read(request, wait), self._timeout(timeout), cancel, on_progress
+        )
 
     def scan_all(
         self,
@@ -151,13 +178,13 @@ class _Reader:
         timeout: Optional[float] = None,
         cancel: Optional[Canceller] = None,
         on_progress: OnProgress = None,
-    ) -> Iterator[Answer]:
+    ) -> _Pieces:
         """Gives all those keys at one version, in pieces of about 1.5 MB. The timeout is for each piece.
 
         A terminal pins a snapshot for this, so it too may raise Aborted.
         """
         scan = self._native.scan_all(_request([], fields, prefix, start=start, end=end))
-        return _Pieces(scan, lambda: self._wait(timeout, cancel, on_progress))
+        return _Pieces(scan, self._timeout(timeout), cancel, on_progress)
 
 
 class Snapshot(_Reader):
@@ -192,7 +219,7 @@ class Watch:
             if on_progress is not None:
                 on_progress(progress)
 
-        return self._open().read(Wait(timeout, cancel, tell))
+        return _checked(self._open().read, timeout, cancel, tell)
 
     def next(
         self, *, timeout: float = DEFAULT_TIMEOUT, cancel: Optional[Canceller] = None
@@ -207,6 +234,9 @@ class Watch:
             native = self._open()
             try:
                 update = native.next(Wait(min(left, _GLANCE), cancel, None))
+                if update is not None and _has_lapsed(update):
+                    native.start_over()
+                    update = None
                 if update is not None or not left > _GLANCE:
                     return update
             except BaseException:  # A signal's handler runs once an update has been taken.
@@ -259,7 +289,7 @@ class Portfolio:
         cancel: Optional[Canceller] = None,
         on_progress: OnProgress = None,
     ) -> Valuation:
-        return self._native.value(Wait(timeout, cancel, on_progress))
+        return _checked(self._native.value, timeout, cancel, on_progress)
 
 
 class Terminal(_Reader):
@@ -302,8 +332,11 @@ class Terminal(_Reader):
         No answer before it has a later version. If the function cannot keep up with that, it raises Waiting
         early, with the cause "contended". with_snapshot has no such limit.
         """
-        wait = Wait(timeout, cancel, on_progress)
-        return self._native.transact(lambda native: function(Transaction(native)), wait)
+        check, wait = LastCheck(timeout), Wait(timeout, cancel, on_progress)
+        while True:
+            result, stamp = self._native.transact(lambda native: function(Transaction(native)), wait)
+            if check.passes(stamp):
+                return result, stamp
 
     def watch(
         self,

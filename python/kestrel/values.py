@@ -11,14 +11,26 @@ from typing import TYPE_CHECKING, Any, Literal, Optional, Union
 if TYPE_CHECKING:
     from numpy.typing import NDArray
 
+    from kestrel._native import Basis
+
 Value = Union[None, int, Decimal, str, bytes]
 """One field. A timestamp is an int of nanoseconds since 1970, which a datetime could not hold."""
 
 Record = dict[str, Value]
 
 
+class _Based:
+    """Holds what a last check needs, and leaves that out of copies and pickles."""
+
+    __slots__ = ("_basis",)
+    _basis: Basis
+
+    def __getstate__(self) -> dict[str, Any]:
+        return self.__dict__
+
+
 @dataclass(frozen=True)
-class Stamp:
+class Stamp(_Based):
     """The one committed version that an answer comes from."""
 
     lineage: int
@@ -30,6 +42,12 @@ class Stamp:
     """Past their deadline, so their values may be frozen."""
     unfinished_load: bool = False
     """A file that may change what was read is only partly loaded, so the answer may mix two days' records."""
+
+
+def stamp_on(basis: Basis, *members: Any) -> Stamp:
+    stamp = Stamp(*members)
+    object.__setattr__(stamp, "_basis", basis)
+    return stamp
 
 
 @dataclass(frozen=True)

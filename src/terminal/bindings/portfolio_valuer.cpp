@@ -2,6 +2,7 @@
 #include "terminal/forms/json_forms.h"
 #include "terminal/proposer/proposer.h"
 #include "terminal/runtime/inners.h"
+#include "terminal/runtime/standing.h"
 
 namespace kestrel {
 namespace {
@@ -40,7 +41,7 @@ struct PortfolioValuer::Inner {
       : valuer(terminal, holdings_file(terminal, std::move(holdings), options), proposer::propose,
                {options.prices, options.currency, options.names, options.at}) {}
 
-  std::mutex mutex;
+  std::timed_mutex mutex;
   valuation::Valuer valuer;
 };
 
@@ -52,8 +53,15 @@ PortfolioValuer::PortfolioValuer(Terminal& terminal, std::string holdings,
 }
 
 PortfolioValue PortfolioValuer::value(const Wait& wait) const try {
-  const std::lock_guard lock(inner_->mutex);
-  return to_public(inner_->valuer.value(wait));
+  std::unique_lock turn(inner_->mutex, std::defer_lock);
+  while (!turn.try_lock_for(std::chrono::milliseconds(100))) {
+    if (wait.stop.stop_requested()) throw Cancelled("the call was cancelled");
+    if (wait.on_progress) wait.on_progress(runtime::contended());
+    if (Wait::Clock::now() >= wait.deadline) throw Unavailable(runtime::contended());
+  }
+  for (runtime::LastCheck check(wait);;) {
+    if (PortfolioValue value = to_public(inner_->valuer.value(wait)); check.passes(value.stamp)) return value;
+  }
 } catch (const InputError& error) {
   throw Refused(error.what());
 }

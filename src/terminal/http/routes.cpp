@@ -7,6 +7,7 @@
 #include "terminal/forms/sheet_csv.h"
 #include "terminal/http/http_output.h"
 #include "terminal/proposer/proposer.h"
+#include "terminal/runtime/standing.h"
 
 namespace kestrel::http {
 namespace {
@@ -152,19 +153,27 @@ Reply Routes::read(ReadCall call, Client& client) {
   if (call.all) return scan_all(std::move(call), client);
   const Wait wait = wait_for(call.timing, client);
   const std::optional<Snapshot> snapshot = snapshot_for(call.timing, client);
-  return reply_with(snapshot ? snapshot->read(call.request, wait) : terminal_.read(call.request, wait),
-                    call.timing, client);
+  for (runtime::LastCheck check(wait);;) {
+    const Answer answer = snapshot ? snapshot->read(call.request, wait) : terminal_.read(call.request, wait);
+    if (Reply reply = reply_with(answer, call.timing, client); check.passes(answer.stamp)) return reply;
+  }
 }
 
 Reply Routes::scan_all(ReadCall call, Client& client) {
   const Wait wait = wait_for(call.timing, client);
   make_a_stream(call.timing);
   const std::optional<Snapshot> snapshot = snapshot_for(call.timing, client);
+  runtime::LastCheck check(wait);
   for (Scan scan = snapshot ? snapshot->scan_all(call.request) : terminal_.scan_all(call.request);;) {
+    Scan before = scan.rest();
     const Answer piece = scan.next(wait).value();
     // A scan cannot skip ahead or start again, so its reader has as long as its snapshot may last.
     client.allow_pause(piece.stamp.max_age);
     Reply reply = reply_with(piece, call.timing, client);
+    if (!check.passes(piece.stamp)) {
+      scan = std::move(before);
+      continue;
+    }
     if (!piece.more) return reply;
     client.send_line(std::move(reply.body));
   }
@@ -178,8 +187,11 @@ void Routes::watch(ReadCall call, Client& client) {
   stream(client, terminal_, call.timing.interval, [&](const Wait& wait) -> std::optional<Reply> {
     const std::optional<WatchUpdate> update = watch.next(wait);
     if (!update) return {};
-    return update->answer ? reply_with(*update->answer, call.timing, client, update->changes_only)
-                          : Reply{forms::to_json(update->progress)};
+    if (!update->answer) return Reply{forms::to_json(update->progress)};
+    Reply reply = reply_with(*update->answer, call.timing, client, update->changes_only);
+    if (!runtime::lapse_of(update->answer->stamp)) return reply;
+    watch.start_over();
+    return {};
   });
 }
 
@@ -200,9 +212,16 @@ valuation::Valuer Routes::valuer_for(ValueCall& call, const Client& client) {
 Reply Routes::value(ValueCall call, Client& client) {
   valuation::Valuer valuer = valuer_for(call, client);
   const Wait wait = wait_for(call.timing, client);
-  return valuation_reply(
-      call.code.empty() ? valuer.value(wait) : valuer.confirm(call.code, layout_folder(client), wait),
-      call.timing, client);
+  valuation::Valuation valuation =
+      call.code.empty() ? valuer.value(wait) : valuer.confirm(call.code, layout_folder(client), wait);
+  for (runtime::LastCheck check(wait);;) {
+    if (Reply reply = valuation_reply(valuation, call.timing, client); check.passes(valuation.stamp))
+      return reply;
+    valuation::Valuation later = valuer.value(wait);
+    later.saved_layout = std::move(valuation.saved_layout);
+    later.not_saved = std::move(valuation.not_saved);
+    valuation = std::move(later);
+  }
 }
 
 void Routes::watch_value(ValueCall call, Client& client) {
@@ -214,8 +233,11 @@ void Routes::watch_value(ValueCall call, Client& client) {
     const std::optional<valuation::ValuationUpdate> update = valuer.next(wait);
     if (!update) return {};
     const auto last = std::exchange(reviewed, update->valuation ? update->valuation->portfolio : nullptr);
-    return update->valuation ? valuation_reply(*update->valuation, call.timing, client, reviewed != last)
-                             : Reply{forms::to_json(update->progress)};
+    if (!update->valuation) return Reply{forms::to_json(update->progress)};
+    Reply reply = valuation_reply(*update->valuation, call.timing, client, reviewed != last);
+    if (valuer.still_stands(*update->valuation)) return reply;
+    reviewed = nullptr;
+    return {};
   });
 }
 

@@ -39,6 +39,11 @@ class AnswerOrder {
     return WatchLock{std::move(turn), lock()};
   }
 
+  /// It takes the lock itself.
+  [[nodiscard]] Position latest() {
+    const Lock held = lock();
+    return latest_;
+  }
   [[nodiscard]] bool allows(const Stamp& stamp) const { return position_of(stamp) >= latest_; }
   [[nodiscard]] bool would_advance(const Stamp& stamp) const { return position_of(stamp) > latest_; }
   /// Whether an answer may leave now. If so, no earlier version may follow.

@@ -4,11 +4,12 @@ namespace kestrel::runtime {
 
 void Notifier::post(std::span<const TerminalEvent> events, News news) {
   using enum TerminalEvent::Kind;
-  for (const TerminalEvent& event : events) {
-    if (gaps_ != nullptr && (event.kind == kGapOpened || event.kind == kNewLineage)) ++*gaps_;
-  }
   {
     const std::lock_guard lock(mutex_);
+    for (const TerminalEvent& event : editions_ != nullptr ? events : events.first(0)) {
+      if (event.kind == kGapOpened) editions_->revoke(ChannelSet::only(event.channel));
+      if (event.kind == kNewLineage) editions_->revoke(ChannelSet::every());
+    }
     ++edition_;
     if (news == News::kOther) other_edition_ = edition_;
     events_.insert(events_.end(), events.begin(), events.end());

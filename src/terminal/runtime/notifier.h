@@ -7,6 +7,7 @@
 
 #include "kestrel/terminal.h"
 #include "terminal/runtime/demand.h"
+#include "terminal/runtime/editions.h"
 
 namespace kestrel::runtime {
 
@@ -17,8 +18,8 @@ class Notifier {
   /// Most posts are only of a new version, which is nothing to a read that still lacks records.
   enum class News : std::uint8_t { kVersion, kOther };
 
-  /// It counts in `gaps`, if given, each gap and new lineage that is posted.
-  explicit Notifier(std::atomic<std::uint64_t>* gaps = nullptr) : gaps_(gaps) {}
+  /// It tells `editions`, if given, of each gap and new lineage that is posted.
+  explicit Notifier(Editions* editions = nullptr) : editions_(editions) {}
 
   /// Wakes everybody who waits for such news, with or without events.
   void post(std::span<const TerminalEvent> events = {}, News news = News::kOther);
@@ -37,7 +38,7 @@ class Notifier {
   [[nodiscard]] Demand& demand() { return demand_; }
 
  private:
-  std::atomic<std::uint64_t>* gaps_;
+  Editions* editions_;
   Demand demand_;
   mutable std::mutex mutex_;
   std::condition_variable_any posted_;

@@ -8,11 +8,21 @@
 #include "terminal/runtime/owning_process.h"
 #include "terminal/runtime/precedence.h"
 #include "terminal/runtime/silence_warnings.h"
+#include "terminal/runtime/standing.h"
 
 namespace kestrel::runtime {
 
+class OwnIssuer final : public Basis::Issuer {
+ public:
+  explicit OwnIssuer(SharedCore& core) : core_(core) {}
+  [[nodiscard]] Standing standing(const Stamp& stamp) const override;
+
+ private:
+  SharedCore& core_;
+};
+
 /// Locks are taken in this order: the precedence's, the order's, the intake's, the core's, the notifier's.
-struct SharedState {
+struct SharedState : std::enable_shared_from_this<SharedState> {
   explicit SharedState(std::shared_ptr<Editions> shown = std::make_shared<Editions>())
       : editions(std::move(shown)) {}
 
@@ -30,7 +40,8 @@ struct SharedState {
     process.refuse_others();
     intake.take_reports();
   }};
-  Notifier notifier{&editions->revocations};
+  OwnIssuer issuer{core};
+  Notifier notifier{editions.get()};
   SilenceWarnings silence;
   std::atomic<ChannelSet> channels;  ///< Those that the core hears, and the sockets must join.
   Intake intake{core, notifier};

@@ -24,10 +24,10 @@ void check_lengths(std::size_t keys, const std::optional<std::vector<std::string
         fmt::format("a request to the machine's terminal names at most {} keys or fields", kMostListed));
 }
 
-/// `find_link` gives the link for each try, and may name the call's snapshot.
-template <class FindLink>
+/// `find_link` gives the link for each try, and may name the call's snapshot. `suits` may turn an answer
+/// down.
 Answer read_from_host(Attachment& attachment, ReadCall& call, bool pinned, const Wait& wait,
-                      const FindLink& find_link) {
+                      const auto& find_link, const auto& suits) {
   check_lengths(call.query.keys.size(), call.query.fields);
   Attempt<std::shared_ptr<Link>> link;
   const auto fetch = [&]() -> Attempt<Fetched> {
@@ -35,25 +35,27 @@ Answer read_from_host(Attachment& attachment, ReadCall& call, bool pinned, const
     if (const auto* progress = std::get_if<Progress>(&link)) return *progress;
     Attempt<Warranted> reply = std::get<0>(link)->call(call, wait);
     if (auto* progress = std::get_if<Progress>(&reply)) return std::move(*progress);
+    if (!suits(std::get<Warranted>(reply).answer.stamp)) return runtime::contended();
     return Fetched{std::get<Warranted>(std::move(reply)), std::get<0>(link).get()};
   };
   return runtime::Waiter(attachment.notifier, wait).until([&] {
-    return attachment.give({call.query.flat, pinned}, fetch);
+    return attachment.give({call.query.flat, pinned, wait.deadline}, fetch);
   });
 }
 
 class AttachedSnapshot final : public Snapshot::Inner {
  public:
   AttachedSnapshot(std::shared_ptr<Attachment> attachment, core::PinStart start)
-      : attachment_(std::move(attachment)), start_(start) {
+      : attachment_(std::move(attachment)), start_(start), floor_(attachment_->order().latest()) {
     ObjectId id = 0;
     find_link(id);
   }
 
   runtime::BegunRead begin(core::Query query) override {
     return [this, call = ReadCall{.query = std::move(query)}](const Wait& wait) mutable {
-      Answer answer =
-          read_from_host(*attachment_, call, true, wait, [&] { return find_link(call.snapshot); });
+      Answer answer = read_from_host(
+          *attachment_, call, true, wait, [&] { return find_link(call.snapshot); },
+          [&](const Stamp& stamp) { return keeps_order(stamp, call.snapshot); });
       const std::lock_guard lock(mutex_);
       // Another thread may have pinned afresh at the next host, while this answer was on its way.
       if (version_.value_or(runtime::position_of(answer.stamp)) != runtime::position_of(answer.stamp))
@@ -75,6 +77,15 @@ class AttachedSnapshot final : public Snapshot::Inner {
     throw Aborted("the terminal that held the snapshot has ended", AbortCause::kTimeMissed);
   }
 
+  /// A host may be behind the one that this program had before. The snapshot then begins again.
+  bool keeps_order(const Stamp& stamp, ObjectId id) {
+    if (runtime::position_of(stamp) >= floor_) return true;
+    if (start_.time) throw Aborted("this program has already had a later version", AbortCause::kTimeMissed);
+    const std::lock_guard lock(mutex_);
+    if (hosted_ && hosted_->id == id) hosted_.reset();
+    return false;
+  }
+
   /// A snapshot whose version is still open, or is named by its time, can begin again at the next host.
   Attempt<std::shared_ptr<Link>> find_link(ObjectId& id) {
     const std::lock_guard lock(mutex_);
@@ -94,6 +105,7 @@ class AttachedSnapshot final : public Snapshot::Inner {
 
   std::shared_ptr<Attachment> attachment_;
   core::PinStart start_;
+  runtime::Position floor_;  ///< The latest that this program had been given when the snapshot was made.
   std::mutex mutex_;
   std::unique_ptr<HostedObject> hosted_;
   std::optional<runtime::Position> version_;  ///< Of its answers so far.
@@ -147,7 +159,9 @@ class AttachedTerminal final : public Terminal::Inner {
 
   Answer read(core::Query query, const Wait& wait) override {
     ReadCall call{.query = std::move(query)};
-    return read_from_host(*attachment_, call, false, wait, [&] { return attachment_->link(); });
+    return read_from_host(
+        *attachment_, call, false, wait, [&] { return attachment_->link(); },
+        [](const Stamp&) { return true; });
   }
 
   Stamp transact(const std::function<void(Transaction&)>& function, const Wait& wait) override {
@@ -171,6 +185,9 @@ class AttachedTerminal final : public Terminal::Inner {
     Attempt<TerminalStatus> reply = call_host(*attachment_, StatusCall{}, 0s);
     const std::lock_guard lock(mutex_);
     if (auto* progress = std::get_if<Progress>(&reply)) {
+      for (ChannelStatus& channel : last_status_.channels) {
+        if (channel.progress) channel.progress = *progress;
+      }
       last_status_.progress = std::move(*progress);
       last_status_.stamp.age += os::local_now() - status_at_;
     } else {

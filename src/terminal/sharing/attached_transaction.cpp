@@ -17,7 +17,7 @@ class SnapshotRun final : public Transaction {
   const Answer& read(const Request& request) override {
     const std::lock_guard lock(reading_);
     try {
-      if (!failure_) return answers_.emplace_back(snapshot_.read(request, wait_));
+      if (!failure_) return steps_.emplace_back(Step{request, snapshot_.read(request, wait_)}).answer;
     } catch (const Refused&) {
       throw;
     } catch (const std::exception&) {
@@ -36,18 +36,45 @@ class SnapshotRun final : public Transaction {
       if (!failure_) throw;
     }
     if (failure_) std::rethrow_exception(failure_);
-    // A read of no keys shows that the terminal is live, and that the version is still young enough.
-    Stamp stamp = snapshot_.read({.fields = std::vector<std::string>()}, wait_).stamp;
-    for (const Answer& answer : answers_) runtime::add_cautions(answer.stamp, stamp);
-    if (!answers_.empty()) stamp.given = answers_.front().stamp.given;
-    return stamp;
+    if (steps_.empty()) {
+      const Request nothing{.fields = std::vector<std::string>()};
+      steps_.push_back({nothing, snapshot_.read(nothing, wait_)});
+    }
+    for (runtime::LastCheck check(wait_);;) {
+      if (Stamp stamp = renewed_stamp(); check.passes(stamp)) return stamp;
+    }
   }
 
  private:
+  struct Step {
+    Request request;
+    Answer answer;
+  };
+
+  /// A gap cannot change what was true at the snapshot's version, but each read that met one must wait it
+  /// out.
+  Stamp renewed_stamp() {
+    const bool has_lapsed = runtime::lapse_of(joint_stamp()).has_value();
+    for (auto& [request, answer] : steps_) {
+      if (has_lapsed) answer.stamp = snapshot_.read(request, wait_).stamp;
+    }
+    return joint_stamp();
+  }
+
+  [[nodiscard]] Stamp joint_stamp() const {
+    Stamp stamp = steps_.front().answer.stamp;
+    for (const auto& [request, answer] : steps_) {
+      runtime::add_cautions(answer.stamp, stamp);
+      stamp.basis.channels |= answer.stamp.basis.channels;
+    }
+    stamp.age = BootClock::now() - stamp.basis.born;
+    return stamp;
+  }
+
   const Snapshot& snapshot_;
   const Wait& wait_;
   std::mutex reading_;  ///< The function may read on many threads.
-  std::deque<Answer> answers_;
+  std::deque<Step> steps_;
   std::exception_ptr failure_;
 };
 
@@ -65,14 +92,14 @@ Stamp transact_attached(Terminal::Inner& terminal, Attachment& attachment,
     } catch (const Aborted& aborted) {
       throw Unavailable({Readiness::kWaiting, Cause::kCollecting, aborted.what()});
     }
-    if (const auto lock = attachment.order.lock(); attachment.order.admit(stamp)) return stamp;
+    if (const auto lock = attachment.order().lock(); attachment.order().admit(stamp)) return stamp;
     if (overtakings == kMostOvertakings || Wait::Clock::now() >= wait.deadline) {
       throw Unavailable(
           {Readiness::kWaiting, Cause::kContended,
            "this program's other calls keep returning later versions first: use with_snapshot"});
     }
     attachment.release();
-    attachment.reserve_for(os::local_now() - begun);
+    attachment.reserve_for(os::local_now() - begun, wait.deadline);
   }
 }
 

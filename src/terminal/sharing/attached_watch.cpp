@@ -26,7 +26,7 @@ class AttachedWatch final : public Watch::Inner {
   Answer read(const Wait& wait) override {
     return runtime::Waiter(attachment_->notifier, wait).until([&] {
       const std::lock_guard lock(mutex_);
-      return attempt({.flat = news.flat()});
+      return attempt({.flat = news.flat(), .deadline = wait.deadline});
     });
   }
 
@@ -36,12 +36,13 @@ class AttachedWatch final : public Watch::Inner {
     // After a pause, nearly all of a read's time goes to missed caches. These misses then overlap.
     for (std::size_t line = 0; line < kFirstLines; ++line) __builtin_prefetch(&board_->bytes()[64 * line]);
     __builtin_prefetch(bulletin_);
-    __builtin_prefetch(&attachment_->order);
+    __builtin_prefetch(&attachment_->order());
     __builtin_prefetch(&answer);
     if (attachment_->is_closed()) return false;
     Warrant warrant;
     const std::uint64_t copied = read_board(*board_, *bulletin_, std::exchange(edition, 0), warrant, answer);
-    if (copied == 0 || attachment_->let_go({.flat = news.flat()}, *bulletin_, warrant, answer)) return false;
+    if (copied == 0 || attachment_->let_go({.flat = news.flat()}, *hosted_->link, warrant, answer))
+      return false;
     if (news.flat()) edition = copied;  // Otherwise records have taken the table's place.
     return true;
   }
@@ -63,16 +64,20 @@ class AttachedWatch final : public Watch::Inner {
       std::unique_lock lock(mutex_);
       const std::shared_ptr<const Link> link = hosted_ ? hosted_->link : nullptr;
       const std::uint32_t round = link ? link->bulletin().rounds.load() : 0;
-      Verdict verdict = judge(attempt({.flat = true}));
+      runtime::AnswerOrder::Lock leaving;
+      Verdict verdict = judge(attempt({.flat = true, .deadline = wait.deadline}, &leaving));
+      if (verdict) return verdict;
+      leaving = {};
       lock.unlock();
       const Duration pause = std::min<Duration>(wait.deadline - Wait::Clock::now(), kBoardLife / 2);
-      if (verdict || pause <= 0s) return verdict;
+      if (pause <= 0s) return verdict;
       link ? link->bulletin().await_round(round, pause) : os::pause(wait.stop, pause);
     }
   }
 
-  runtime::Attempt<Answer> attempt(AnswerForm form) {
-    return attachment_->give(form, [this] { return fetch(); });
+  runtime::Attempt<Answer> attempt(AnswerForm form, runtime::AnswerOrder::Lock* leaving = nullptr) {
+    return attachment_->give(
+        form, [this] { return fetch(); }, leaving);
   }
 
   runtime::Attempt<Fetched> fetch() {

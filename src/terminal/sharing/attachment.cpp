@@ -14,6 +14,11 @@ constexpr Duration kLongestTransit = 1s;
 constexpr Duration kTransitPerWord = 1us;
 constexpr int kMostFetches = 3;
 
+/// A call that only polls still waits a little for its turn.
+bool has_waited_enough(Duration waited, Wait::Clock::time_point deadline) {
+  return waited >= kHeartbeat && Wait::Clock::now() >= deadline;
+}
+
 }  // namespace
 
 bool Attachment::find_host() {
@@ -36,8 +41,8 @@ runtime::Attempt<std::shared_ptr<Link>> Attachment::link() {
     lost->close();
     takes_over_at_ = lost->is_to_daemon() ? os::local_now() + kDaemonsLeave : Instant();
   }
-  if (!knock_ && !find_host()) consider_taking_over();
-  if (!knock_) return no_terminal("no terminal of this feed runs on this machine");
+  const std::string obstacle = knock_ || find_host() ? "" : consider_taking_over();
+  if (!knock_) return no_terminal("no terminal of this feed runs on this machine" + obstacle);
   if (!knock_->connection.await(std::max(knock_->at + kLongestWelcome - os::local_now(), Duration{})))
     return no_terminal("the machine's terminal does not answer");
   Knock knock = *std::exchange(knock_, std::nullopt);
@@ -50,14 +55,15 @@ runtime::Attempt<std::shared_ptr<Link>> Attachment::link() {
   }
 }
 
-void Attachment::consider_taking_over() try {
-  if (!hosts_.run_stand_in || stand_in_ || os::local_now() < takes_over_at_ || hosts_.has_daemon()) return;
+std::string Attachment::consider_taking_over() try {
+  if (!hosts_.run_stand_in || stand_in_ || os::local_now() < takes_over_at_ || hosts_.has_daemon()) return "";
   start_stand_in();
   find_host();
+  return "";
 } catch (const FolderTaken&) {
-  return;  // Another guest was quicker.
+  return "";  // Another guest was quicker.
 } catch (const std::runtime_error& error) {
-  throw Refused(error.what());
+  return std::string(", and this program cannot run one: ") + error.what();
 }
 
 bool Attachment::stand_in() {
@@ -95,7 +101,8 @@ void Attachment::throw_if_closed() const {
 }
 
 runtime::Attempt<Answer> Attachment::give(AnswerForm form,
-                                          const std::function<runtime::Attempt<Fetched>()>& fetch) {
+                                          const std::function<runtime::Attempt<Fetched>()>& fetch,
+                                          runtime::AnswerOrder::Lock* leaving) {
   std::shared_ptr<void> reservation;
   for (int fetches = 1;; ++fetches) {
     const Instant begun = os::local_now();
@@ -104,48 +111,56 @@ runtime::Attempt<Answer> Attachment::give(AnswerForm form,
     if (auto* progress = std::get_if<Progress>(&attempt)) return std::move(*progress);
     auto& fetched = std::get<Fetched>(attempt);
     const std::optional<Progress> setback =
-        let_go(form, fetched.link->bulletin(), fetched.given.warrant, fetched.given.answer);
+        let_go(form, *fetched.link, fetched.given.warrant, fetched.given.answer, leaving);
     if (!setback) return std::move(fetched.given.answer);
     if (fetches == kMostFetches) return *setback;
     if (setback->cause != Cause::kContended || reservation) continue;
-    reserve_for(os::local_now() - begun);
-    reservation = {this, [](Attachment* self) { self->release(); }};
+    reserve_for(os::local_now() - begun, form.deadline);
+    reservation = {this, [leaving](Attachment* self) {
+                     if (leaving == nullptr || !leaving->owns_lock()) return self->release();
+                     self->order_->release();
+                   }};
   }
 }
 
-[[gnu::hot]] std::optional<Progress> Attachment::let_go(AnswerForm form, const Bulletin& bulletin,
-                                                        Warrant warrant, Answer& answer) {
+[[gnu::hot]] std::optional<Progress> Attachment::let_go(AnswerForm form, const Link& link, Warrant warrant,
+                                                        Answer& answer, runtime::AnswerOrder::Lock* leaving) {
   Stamp& stamp = answer.stamp;
+  stamp.basis.issuer = link.weak_from_this();
+  stamp.basis.gaps = warrant.revocations;
+  stamp.basis.born = stamp.given - stamp.age;
   const Duration longest = kLongestTransit + kTransitPerWord * std::ssize(answer.table.words());
-  runtime::AnswerOrder::Lock lock = order.lock();
-  while (order.would_advance(stamp) && order.reserved_by_another()) {
+  runtime::AnswerOrder::Lock lock = order_->lock();
+  for (Duration waited{}; order_->would_advance(stamp) && order_->reserved_by_another(); waited += 1ms) {
+    if (has_waited_enough(waited, form.deadline)) return runtime::contended();
     lock.unlock();
     std::this_thread::sleep_for(1ms);
     lock.lock();
   }
-  if (!form.pinned && !order.allows(stamp)) return runtime::contended();
+  if (!form.pinned && !order_->allows(stamp)) return runtime::contended();
   if (!form.flat) runtime::make_records(answer);
-  const Duration transit = runtime::to_boot_time(os::local_now()) - stamp.given;
-  stamp.age += transit;
-  if (stamp.age > stamp.max_age || transit > longest)
+  const runtime::Standing standing = link.standing(stamp);
+  if (std::optional<Progress> lapse = runtime::lapse_of(stamp, standing)) return lapse;
+  const Duration transit = runtime::to_boot_time(standing.now) - stamp.given;
+  if (transit > longest)
     return Progress{Readiness::kStale, Cause::kTooOld, "the answer grew too old on its way to this program"};
-  if (warrant.revocations != bulletin.editions.revocations)
-    return Progress{Readiness::kStale, Cause::kGap,
-                    "a gap came while the answer was on its way to this program"};
-  order.admit(stamp);
+  stamp.age += transit;
+  order_->admit(stamp);
+  if (leaving != nullptr) *leaving = std::move(lock);
   return std::nullopt;
 }
 
-void Attachment::reserve_for(Duration taken) {
-  for (;; std::this_thread::sleep_for(1ms)) {
-    const auto lock = order.lock();
-    if (order.may_reserve()) return order.reserve(std::clamp<Duration>(2 * taken, 20ms, 1s));
+void Attachment::reserve_for(Duration taken, Wait::Clock::time_point deadline) {
+  for (Duration waited{}; !has_waited_enough(waited, deadline); waited += 1ms) {
+    if (const auto lock = order_->lock(); order_->may_reserve())
+      return order_->reserve(std::clamp<Duration>(2 * taken, 20ms, 1s));
+    std::this_thread::sleep_for(1ms);
   }
 }
 
 void Attachment::release() {
-  const auto lock = order.lock();
-  order.release();
+  const auto lock = order_->lock();
+  order_->release();
 }
 
 }  // namespace kestrel::sharing

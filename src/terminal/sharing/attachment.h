@@ -15,6 +15,7 @@ struct Fetched {
 struct AnswerForm {
   bool flat = false;
   bool pinned = false;
+  Wait::Clock::time_point deadline = Wait::Clock::time_point::max();  ///< For its turn among other threads.
 };
 
 /// Where a program's hosts come from.
@@ -32,7 +33,10 @@ struct Hosts {
 /// Any thread may call it.
 class Attachment {
  public:
-  explicit Attachment(Hosts hosts) : hosts_(std::move(hosts)) {}
+  /// `order` is that of this program's answers. It outlasts any host.
+  explicit Attachment(Hosts hosts,
+                      std::shared_ptr<runtime::AnswerOrder> order = std::make_shared<runtime::AnswerOrder>())
+      : hosts_(std::move(hosts)), order_(std::move(order)) {}
 
   /// Whether somebody listens at a door. Call it before anything else.
   bool find_host();
@@ -46,15 +50,18 @@ class Attachment {
   void throw_if_closed() const;
 
   /// Lets an answer go, unless it has been overtaken, revoked or outlived on its way. Then it fetches
-  /// another.
-  runtime::Attempt<Answer> give(AnswerForm form, const std::function<runtime::Attempt<Fetched>()>& fetch);
+  /// another. No later answer leaves while the caller keeps `leaving`.
+  runtime::Attempt<Answer> give(AnswerForm form, const std::function<runtime::Attempt<Fetched>()>& fetch,
+                                runtime::AnswerOrder::Lock* leaving = nullptr);
   /// One try at that. Gives why the answer may not go.
-  std::optional<Progress> let_go(AnswerForm form, const Bulletin& bulletin, Warrant warrant, Answer& answer);
-  /// Holds back other threads' answers, so that work of this length is not overtaken again.
-  void reserve_for(Duration taken);
+  std::optional<Progress> let_go(AnswerForm form, const Link& link, Warrant warrant, Answer& answer,
+                                 runtime::AnswerOrder::Lock* leaving = nullptr);
+  /// Holds back other threads' answers, so that work of this length is not overtaken again. It gives up at
+  /// the deadline.
+  void reserve_for(Duration taken, Wait::Clock::time_point deadline);
   void release();
+  [[nodiscard]] runtime::AnswerOrder& order() const { return *order_; }
 
-  runtime::AnswerOrder order;  ///< Of this program's answers. It outlasts any host.
   runtime::Notifier notifier;
 
  private:
@@ -64,12 +71,14 @@ class Attachment {
     Instant at;
   };
 
-  void consider_taking_over();
+  /// Gives the end of a sentence that says why it could not, if it tried.
+  std::string consider_taking_over();
   void start_stand_in();
   void give_way_to_daemons(const std::stop_token& stop);
 
   runtime::OwningProcess process_;
   Hosts hosts_;
+  std::shared_ptr<runtime::AnswerOrder> order_;
   std::atomic<bool> closed_ = false;
   std::mutex mutex_;  ///< Guards the rest.
   std::optional<Knock> knock_;

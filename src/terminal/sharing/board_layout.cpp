@@ -61,6 +61,7 @@ Bytes description_of(const Answer& answer) {
   Answer rest{stamp, fields, {}, more, route, left_out};
   const MovingStamp none{};
   moving_members(rest.stamp) = moving_members(none);
+  rest.stamp.basis.born = {};  // A guest works it out.
   Bytes bytes;
   Writer out(bytes);
   put(out, rest);

@@ -22,11 +22,11 @@ template <class Type>
 concept Text = std::convertible_to<Type, std::string_view>;
 template <class Type>
 concept Optional = std::same_as<Type, std::optional<typename Type::value_type>>;
+/// Answers travel flat, and each process has its own issuers.
 template <class Type>
-concept Records =
-    std::same_as<Type, std::vector<Record>>;  ///< They are never sent, since answers travel flat.
+concept Unsent = std::same_as<Type, std::vector<Record>> || std::same_as<Type, decltype(Basis::issuer)>;
 template <class Type>
-concept List = std::same_as<Type, std::vector<typename Type::value_type>> && !Records<Type>;
+concept List = std::same_as<Type, std::vector<typename Type::value_type>> && !Unsent<Type>;
 
 template <class Type>
 void put(Writer& out, const Type& value) {
@@ -45,7 +45,7 @@ void put(Writer& out, const Type& value) {
     out.varint(value.columns());
     out.raw({reinterpret_cast<const std::uint8_t*>(value.words().data()), value.words().size_bytes()});
     out.text(value.characters());
-  } else if constexpr (!Records<Type>) {
+  } else if constexpr (!Unsent<Type>) {
     boost::pfr::for_each_field(value, [&](const auto& member) { put(out, member); });
   }
 }
@@ -72,7 +72,7 @@ void get(Reader& in, Type& value) {
     const std::size_t columns = in.bounded(UINT16_MAX);
     const ByteView words = in.raw(RecordTable::words_for(rows, columns) * sizeof(std::int64_t));
     value.assign(rows, columns, words.data(), in.text());
-  } else if constexpr (!Records<Type>) {
+  } else if constexpr (!Unsent<Type>) {
     boost::pfr::for_each_field(value, [&](auto& member) { get(in, member); });
   }
 }
@@ -89,7 +89,7 @@ template <class Type>
 constexpr std::uint32_t shape_of() {
   if constexpr (Scalar<Type>) {
     return sizeof(Type);
-  } else if constexpr (Text<Type> || Records<Type> || std::same_as<Type, RecordTable>) {
+  } else if constexpr (Text<Type> || Unsent<Type> || std::same_as<Type, RecordTable>) {
     return Text<Type> ? 11 : 13;
   } else if constexpr (Optional<Type> || List<Type>) {
     return shape_of<typename Type::value_type>() * 31 + (List<Type> ? 17 : 19);

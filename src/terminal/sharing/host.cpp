@@ -133,7 +133,7 @@ class HostingTerminal final : public runtime::OwnTerminal {
   void close() override {
     const std::lock_guard lock(closing_);
     doorman_.stop();
-    ++state()->editions->revocations;
+    state()->editions->revoke(ChannelSet::every());
     OwnTerminal::close();
     grounds_.doors.reset();
     grounds_.folder.reset();

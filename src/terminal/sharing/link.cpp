@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "terminal/runtime/translate.h"
+
 namespace kestrel::sharing {
 namespace {
 
@@ -34,6 +36,18 @@ void Link::close() {
   const std::lock_guard lock(mutex_);
   closed_ = true;
   idle_.clear();
+}
+
+[[gnu::hot]] runtime::Standing Link::standing(const Stamp& stamp) const {
+  const ChannelSet read = ChannelSet::from_bits(stamp.basis.channels);
+  const std::uint64_t revoked =
+      bulletin().editions.last_revocation(read.empty() ? ChannelSet::every() : read);
+  runtime::Standing standing{{}, revoked > stamp.basis.gaps, stamp.max_age, os::local_now()};
+  // A host that is paused or dead revokes nothing.
+  if (standing.now - runtime::to_instant(stamp.given) > kBoardLife &&
+      (bulletin().is_silent(standing.now) || is_lost()))
+    standing.hindrance = silent_host();
+  return standing;
 }
 
 Welcome Link::join(const Connection& connection, const Patience& patience, os::Descriptor* bulletin) const {

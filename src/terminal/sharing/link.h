@@ -2,6 +2,7 @@
 #pragma once
 
 #include "terminal/runtime/owning_process.h"
+#include "terminal/runtime/standing.h"
 #include "terminal/runtime/waiter.h"
 #include "terminal/sharing/doors.h"
 #include "terminal/sharing/shared_memory.h"
@@ -11,7 +12,7 @@ namespace kestrel::sharing {
 Progress no_terminal(std::string reason);
 
 /// Any thread may call it. Calls that overlap each have a connection.
-class Link {
+class Link final : public Basis::Issuer, public std::enable_shared_from_this<Link> {
  public:
   /// The host has begun to answer on `first`, which was made at `knocked`. Throws Broken, and Refused if the
   /// host has another clock.
@@ -22,6 +23,7 @@ class Link {
   /// Whether the session has ended, with all its watches and snapshots.
   [[nodiscard]] bool is_lost() const { return anchor_.await(0s); }
   void close();
+  [[nodiscard]] runtime::Standing standing(const Stamp& stamp) const override;
 
   /// Gives why there is no result if the deadline passes or the connection breaks. Past the deadline it still
   /// waits for a host that is alive. Throws Aborted, Refused and Cancelled.

@@ -1,6 +1,8 @@
 // Decides whether a Terminal attaches to another program's, or runs in this process.
 #include <fmt/format.h>
 
+#include <map>
+
 #include "terminal/sharing/attached_terminal.h"
 #include "terminal/sharing/daemon_claim.h"
 #include "terminal/sharing/host.h"
@@ -32,9 +34,22 @@ Hosts hosts_for(const config::TerminalConfig& config, const TerminalOptions& opt
   return hosts;
 }
 
+/// A program's Terminal objects for one feed and folder stand for one terminal, whichever hosts they find.
+std::shared_ptr<runtime::AnswerOrder> order_for(const config::TerminalConfig& config) {
+  static std::mutex mutex;
+  static std::map<std::tuple<pid_t, FeedId, std::filesystem::path>, std::weak_ptr<runtime::AnswerOrder>>
+      orders;
+  const std::lock_guard lock(mutex);
+  std::erase_if(orders, [](const auto& entry) { return entry.second.expired(); });
+  std::weak_ptr<runtime::AnswerOrder>& known = orders[{getpid(), config.feed, config.state_folder}];
+  std::shared_ptr<runtime::AnswerOrder> order = known.lock();
+  if (!order) known = order = std::make_shared<runtime::AnswerOrder>();
+  return order;
+}
+
 std::shared_ptr<Terminal::Inner> attach_or_run(const config::TerminalConfig& config,
                                                const TerminalOptions& options) {
-  const auto attachment = std::make_shared<Attachment>(hosts_for(config, options));
+  const auto attachment = std::make_shared<Attachment>(hosts_for(config, options), order_for(config));
   if (options.sharing == Sharing::kAttached) return attach_terminal(attachment);
   for (const Instant begun = os::local_now(); !attachment->find_host() && !is_claimed_by_daemon(config);
        std::this_thread::sleep_for(10ms)) {

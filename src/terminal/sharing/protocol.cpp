@@ -6,7 +6,7 @@ namespace kestrel::sharing {
 namespace {
 
 /// Raise it when a meaning changes and no struct does, as for a new enumerator or other shared memory.
-constexpr std::uint32_t kMeanings = 2;
+constexpr std::uint32_t kMeanings = 3;
 
 template <class... Call>
 constexpr std::uint32_t digest_of_calls() {

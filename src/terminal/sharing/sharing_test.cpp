@@ -1,8 +1,11 @@
 #include <sys/mman.h>
 
+#include <future>
 #include <random>
 
+#include "expected_failure.h"
 #include "terminal/runtime/test_feed.h"
+#include "terminal/sharing/attached_terminal.h"
 #include "terminal/sharing/attachment.h"
 #include "terminal/sharing/guest_service.h"
 
@@ -184,6 +187,88 @@ TEST_F(Guests, AGapRevokesWhatIsOnItsWayAndSoDoesAge) {
     return std::ranges::count(events.next(1s), TerminalEvent::Kind::kGapOpened, &TerminalEvent::kind) > 0;
   });
   EXPECT_EQ(cause_against(first), Cause::kGap);
+}
+
+struct OneAttachment : Guests {
+  OneAttachment() {
+    wait_until([&] { return attachment->link().index() == 0; });
+    link = std::get<0>(attachment->link());
+  }
+  [[nodiscard]] Warranted fetch() const { return std::get<0>(link->call(ReadCall{}, kPatience)); }
+
+  std::shared_ptr<Attachment> attachment = std::make_shared<Attachment>(
+      Hosts{.doors = [this] { return std::vector{folder_door(config_of(feed))}; }});
+  std::shared_ptr<Link> link;
+};
+
+TEST_F(OneAttachment, ANewSnapshotIsNoOlderThanWhatAnEarlierHostGave) {
+  Stamp ahead = fetch().answer.stamp;
+  ahead.version += 80;
+  ASSERT_TRUE(attachment->order().admit(ahead));
+  const std::shared_ptr<Terminal::Inner> terminal = attach_terminal(attachment);
+  EXPECT_THROW(terminal->pin({.time = ahead.time + 500ms})->begin({})(kPatience), Aborted);
+  EXPECT_GE(terminal->pin({})->begin({})(kPatience).stamp.version, ahead.version);
+}
+
+TEST_F(OneAttachment, NoAnswerPassesOneThatIsStillBeingBuilt) {
+  const auto give = [&](runtime::AnswerOrder::Lock* leaving) {
+    wait_until([&] {
+      return attachment
+                 ->give(
+                     {},
+                     [&] {
+                       return Fetched{fetch(), link.get()};
+                     },
+                     leaving)
+                 .index() == 0;
+    });
+  };
+  runtime::AnswerOrder::Lock leaving;
+  give(&leaving);
+  const std::future<void> other = std::async(std::launch::async, give, nullptr);
+  EXPECT_EQ(other.wait_for(300ms), std::future_status::timeout);
+  leaving = {};
+}
+
+TEST_F(OneAttachment, AGapRevokesOnlyAnswersOfItsOwnChannel) {
+  Stamp stamp = fetch().answer.stamp;
+  stamp.basis.gaps = link->bulletin().editions.revocations;
+  feed.deaf = true;
+  stamp.basis.channels = ChannelSet::only(kRestChannel).bits();
+  wait_until([&] { return link->standing(stamp).had_gap; });
+  stamp.basis.channels = ChannelSet::only(1).bits();
+  EXPECT_FALSE(link->standing(stamp).had_gap);
+}
+
+TEST_F(Guests, AnAnswerLapsesWithAGapWithAgeAndWithItsTerminal) {
+  for (Terminal* terminal : {&*host, &guest}) {
+    Stamp stamp;
+    wait_until([&] { return !runtime::lapse_of(stamp = terminal->read(moving_bids(), kPatience).stamp); });
+    Stamp old = stamp;
+    old.basis.born -= 1h;
+    EXPECT_TRUE(runtime::lapse_of(old));
+    feed.deaf = true;
+    wait_until(*terminal, Readiness::kStale);
+    feed.deaf = false;
+    wait_until(*terminal, Readiness::kLive);
+    EXPECT_TRUE(runtime::lapse_of(stamp));
+  }
+  const Stamp last = guest.read(moving_bids(), kPatience).stamp;
+  host.reset();
+  EXPECT_TRUE(runtime::lapse_of(last));
+}
+
+TEST_F(Guests, ATransactionIsNoOlderThanAnotherProgramsAnswer) {
+  std::uint64_t given = 0;
+  const Stamp stamp = guest.transact(
+      [&](Transaction& reads) {
+        const std::uint64_t version = reads.read(moving_bids()).stamp.version;
+        if (given != 0) return;
+        wait_for_version(*host, version + 1);
+        given = host->read(moving_bids(), kPatience).stamp.version;
+      },
+      kPatience);
+  expect_failure("overtaken", [&] { EXPECT_GE(stamp.version, given) << "overtaken"; });
 }
 
 TEST_F(Guests, OneTakesOverWhenAProgramThatHostsEnds) {

@@ -4,6 +4,7 @@
 
 #include "base/csv/row_reader.h"
 #include "terminal/runtime/inners.h"
+#include "terminal/runtime/standing.h"
 #include "terminal/valuation/cells.h"
 
 namespace kestrel::valuation {
@@ -71,12 +72,12 @@ Valuation Valuer::value(const Wait& wait) {
     is_final = awaits_names || named || !with_names_;
     return named ? std::move(*named) : prices_.value().read(wait);
   };
-  for (;;) {
+  for (runtime::LastCheck check(wait);;) {
     const Answer answer = under_current_rules(wait, read);
     if (!has_own_rules(answer)) {
       await_news(wait);
     } else if (std::optional<Valuation> valuation = complete(answer);
-               valuation && is_final && (had_hints || !hints_)) {
+               valuation && is_final && (had_hints || !hints_) && check.passes(valuation->stamp)) {
       return std::move(*valuation);
     }
   }
@@ -115,7 +116,8 @@ std::optional<ValuationUpdate> Valuer::next(const Wait& wait) {
     while (std::optional<WatchUpdate> update = under_current_rules(wait, read)) {
       if (!update->answer) return ValuationUpdate{update->progress};
       if (!has_own_rules(*update->answer)) continue;
-      if (std::optional<Valuation> valuation = complete(*update->answer))
+      if (std::optional<Valuation> valuation = complete(*update->answer);
+          valuation && still_stands(*valuation))
         return ValuationUpdate{update->progress, std::move(valuation)};
       if (Wait::Clock::now() > wait.deadline) break;  // So that a stream can show that it is alive.
     }
@@ -123,6 +125,12 @@ std::optional<ValuationUpdate> Valuer::next(const Wait& wait) {
     return ValuationUpdate{unavailable.progress()};
   }
   return {};
+}
+
+bool Valuer::still_stands(const Valuation& valuation) {
+  const bool stands = !runtime::lapse_of(valuation.stamp);
+  if (!stands) prices_.value().start_over();
+  return stands;
 }
 
 bool Valuer::follow_rules(const Wait& wait) { return take_rules(terminal_.feed(wait)); }
@@ -191,9 +199,10 @@ void Valuer::await_news(const Wait& wait) {
 std::optional<Valuation> Valuer::complete(const Answer& answer) {
   const bool has_news = learn_quotes(market_, rules_, answer) || is_outdated_;
   const BootTime begun = BootClock::now();
-  // An answer that has aged while a large file was read is asked for again.
-  if (has_news && (read_file() || !market_.wanted().empty() || BootClock::now() - begun > kSlowReading))
-    return {};
+  if (has_news && (read_file() || !market_.wanted().empty())) return {};
+  // An answer that has aged while a large file was read is asked for again, but the next may bring news too.
+  asked_again_ = !asked_again_ && BootClock::now() - begun > kSlowReading;
+  if (asked_again_) return {};
   Valuation valuation = valuation_of(answer);
   knows_rates_ = !ask_for_rates(valuation);
   if (!knows_rates_) return {};
@@ -218,7 +227,10 @@ bool Valuer::ask_for_rates(const Valuation& valuation) {
 }
 
 void Valuer::start_watches() {
+  // If this throws, the old watch no longer answers the request, so the next call must start over.
+  std::optional<FeedInfo> feed = std::exchange(feed_, std::nullopt);
   replace_watch(prices_, terminal_, request_);
+  feed_ = std::move(feed);
   try {
     if ((options_.names || needs_names_) && !rules_.name.empty()) {
       replace_watch(with_names_, terminal_, request_with_names());
@@ -281,14 +293,17 @@ Valuation Valuer::value_pinned(const Wait& wait) {
   // The numbers come first, so that the pinned version is not missed for the names.
   std::optional<Valuation> valuation;
   while (!valuation) valuation = complete(read_under_own_rules(wait));
-  if (!with_names_) return std::move(*valuation);
-  std::optional<Answer> last = read_pinned_names(valuation->stamp, wait);
-  // A read of no keys throws if the snapshot has ended meanwhile, or if the terminal is not live.
-  if (!last) last = snapshot_.value().read({.fields = request_.fields}, wait);
-  if (!last->records.empty()) valuation = complete(*last);
+  if (const auto named = with_names_ ? read_pinned_names(valuation->stamp, wait) : std::nullopt)
+    valuation = complete(*named);
   if (!valuation) return value_pinned(wait);
-  valuation->stamp.age = last->stamp.age;
-  valuation->stamp.given = last->stamp.given;
+  // This read throws if the snapshot has ended meanwhile, and waits while one of its channels has a gap.
+  for (runtime::LastCheck check(wait); !check.passes(valuation->stamp);) {
+    const Stamp later = snapshot_.value().read(request_, wait).stamp;
+    valuation->stamp.basis = later.basis;
+    valuation->stamp.max_age = later.max_age;
+  }
+  valuation->stamp.given = BootClock::now();
+  valuation->stamp.age = valuation->stamp.given - valuation->stamp.basis.born;
   return std::move(*valuation);
 }
 

@@ -39,6 +39,8 @@ class Valuer {
   Valuation confirm(std::string_view code, const std::filesystem::path& folder, const Wait& wait);
   /// As Watch::next. Numbers never wait for names.
   std::optional<ValuationUpdate> next(const Wait& wait);
+  /// For an update that has been worked on. If it may no longer leave, the next one takes its place.
+  bool still_stands(const Valuation& valuation);
 
  private:
   /// Starts over if the feed's rules or fields are not those in use, and says whether it did.
@@ -78,6 +80,7 @@ class Valuer {
   std::shared_ptr<const Portfolio> portfolio_;
   bool is_outdated_ = false;  ///< The market or the layouts have changed since `portfolio_` was read.
   bool needs_names_ = false;  ///< To check the file's by.
+  bool asked_again_ = false;  ///< The last answer was dropped because the file took long to read.
   ValuerOptions options_;
   std::optional<Snapshot> snapshot_;
   std::optional<FeedInfo> feed_;               ///< What `rules_` came from.

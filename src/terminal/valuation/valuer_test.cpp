@@ -1,6 +1,7 @@
 #include "terminal/valuation/valuer.h"
 
 #include "terminal/core/test_traffic.h"
+#include "terminal/runtime/test_feed.h"
 #include "terminal/runtime/translate.h"
 
 namespace kestrel::valuation {
@@ -17,6 +18,22 @@ TEST(PinnedValuation, GivesUpItsNamesBeforeItsSnapshotEndsThoughTheClockIsInDoub
   ASSERT_TRUE(rig.read(query, 10s)) << rig.pending.reason;
   rig.run(latest_for_names(runtime::to_status(rig.status())));
   EXPECT_TRUE(rig.read(query, 0s)) << rig.pending.reason;
+}
+
+TEST(LiveValuation, IsMadeAgainIfItsPricesLapsedWhileTheFileWasRead) {
+  client_testing::TestFeed feed;
+  Terminal terminal(feed.file(), feed.options());
+  const auto lose_the_lineage = [&](FileReader&, const Layout& base, const Choices&) {
+    ++feed.lineage;
+    client_testing::wait_until([&] { return terminal.status().stamp.lineage == feed.lineage; });
+    return Proposal{.layout = base};
+  };
+  Valuer valuer(terminal,
+                {.sheet = read_holdings(csv::whole_text("symbol,quantity\n" + numbered_key(0) + ",3\n"), "")},
+                lose_the_lineage, {.prices = {"bid"}});
+  const Valuation valuation = valuer.value(client_testing::kPatience);
+  ASSERT_GT(feed.lineage, 1U);
+  EXPECT_EQ(valuation.stamp.lineage, feed.lineage);
 }
 
 }  // namespace

@@ -1,0 +1,187 @@
+"""An answer that has waited on its way to the caller is checked again, and no error becomes a result."""
+
+import asyncio
+import copy
+import multiprocessing
+import pickle
+import signal
+import time
+
+import pytest
+
+import kestrel
+import kestrel.aio
+from harness import DEADLINE_S, RECORDS, ROOT, SCHEMA, wait_until
+from rig import programs
+from terminal_daemon import Daemon
+from test_known_faults import known_fault
+from test_shared_terminal import JAVA
+from test_terminal_channels import CHANNELS, OPTION, SHARE, options_on_a_late_carrier
+
+KEYS = [f"K{number:04}" for number in range(1, 5001)]
+
+
+@pytest.fixture(scope="module")
+def feed(make_module_feed):
+    records = RECORDS + "".join(f"{key},1,2,3,USD,4,Other\n" for key in KEYS[1000:])
+    return make_module_feed(schema={**SCHEMA, "channels": CHANNELS}, records=records)
+
+
+@pytest.fixture
+def desk(feed, tmp_path):
+    """A terminal file, its daemon, and an event that darkens the carrier of options."""
+    with options_on_a_late_carrier(feed, tmp_path) as (file, dark):
+        with Daemon(feed, tmp_path / "daemon", file) as daemon:
+            yield file, daemon, dark
+            daemon.process.send_signal(signal.SIGCONT)
+
+
+def darken(terminal, dark):
+    dark.set()
+    wait_until(lambda: terminal.status().channels["options"].cause == "no_signal", "the gap")
+
+
+def test_an_attached_transaction_does_not_return_in_a_gap_of_what_it_read(desk):
+    file, _, dark = desk
+    with kestrel.Terminal(file, sharing="attached") as terminal:
+        terminal.read([SHARE, OPTION])
+        runs = []
+
+        def read_and_lose(reads):
+            runs.append(reads.read([OPTION]))
+            darken(terminal, dark)
+
+        with pytest.raises(kestrel.Unavailable):
+            terminal.transact(read_and_lose, timeout=6)
+        assert runs
+
+
+@pytest.mark.parametrize("kind", ["read", "scan", "transact", "value", "watch"])
+def test_asyncio_gives_no_answer_that_met_a_gap_while_the_loop_was_held(desk, monkeypatch, kind):
+    file, _, dark = desk
+
+    async def run():
+        async with kestrel.aio.Terminal(file, sharing="attached") as terminal:
+            portfolio = await terminal.portfolio(f"symbol,quantity\n{OPTION},1\n", prices=["bid"])
+            watch = await terminal.watch([OPTION])
+            await portfolio.value()
+            await watch.read()
+            on_thread = kestrel.aio._on_thread
+
+            async def held_up(*arguments, **options):
+                result = await on_thread(*arguments, **options)
+                darken(terminal.blocking, dark)
+                return result
+
+            monkeypatch.setattr(kestrel.aio, "_on_thread", held_up)
+            calls = {
+                "read": lambda: terminal.read(iter([OPTION]), timeout=5),
+                "scan": lambda: terminal.scan(OPTION, timeout=5),
+                "transact": lambda: terminal.transact(lambda reads: reads.read([OPTION]), timeout=5),
+                "value": lambda: portfolio.value(timeout=5),
+            }
+            try:
+                if kind == "watch":
+                    assert (await watch.next()).answer is None
+                else:
+                    with pytest.raises(kestrel.Unavailable):
+                        await calls[kind]()
+            finally:
+                monkeypatch.setattr(kestrel.aio, "_on_thread", on_thread)
+
+    asyncio.run(run())
+    assert dark.is_set()
+
+
+def test_an_awaited_answer_is_as_old_as_it_says(desk):
+    async def run():
+        async with kestrel.aio.Terminal(desk[0], sharing="attached") as terminal:
+            await terminal.read([SHARE])
+            reading = asyncio.create_task(terminal.read([SHARE]))
+            await asyncio.sleep(0)
+            time.sleep(3)
+            resumed = time.time()
+            stamp = (await reading).stamp
+            assert stamp.age > resumed - stamp.time_ns / 1e9 - 1
+            assert pickle.loads(pickle.dumps(stamp)) == copy.deepcopy(stamp) == stamp
+
+    asyncio.run(run())
+
+
+@known_fault("the last check does not keep the order of calls that overlap")
+def test_an_awaited_answer_is_no_older_than_one_that_overtook_it(desk, monkeypatch):
+    async def run():
+        async with kestrel.aio.Terminal(desk[0], sharing="attached") as terminal:
+            on_thread, versions = kestrel.aio._on_thread, []
+
+            async def overtaken(*arguments, **options):
+                answer = await on_thread(*arguments, **options)
+                if len(versions) < 20:
+                    wait_until(lambda: terminal.blocking.read([SHARE]).stamp.version > answer.stamp.version)
+                    versions.append(answer.stamp.version + 1)
+                return answer
+
+            with monkeypatch.context() as patch:
+                patch.setattr(kestrel.aio, "_on_thread", overtaken)
+                return (await terminal.read([SHARE])).stamp.version >= versions[-1]
+
+    if not asyncio.run(run()):
+        pytest.fail("the answer came after one of a later version")
+
+
+def test_an_asyncio_scan_goes_on_after_a_timeout_and_a_cancellation(desk):
+    file, daemon, _ = desk
+
+    async def run():
+        async with kestrel.aio.Terminal(file, sharing="attached") as terminal:
+            await terminal.read(KEYS)
+            pieces = terminal.scan_all("K", ["bid"], timeout=1)
+            keys = list(await patiently(pieces))
+            assert (await terminal.status()).channels
+            daemon.process.send_signal(signal.SIGSTOP)
+            wait_until(lambda: terminal.blocking.status().progress.cause == "no_terminal", "the pause")
+            assert {each.cause for each in terminal.blocking.status().channels.values()} == {"no_terminal"}
+            with pytest.raises(kestrel.Stale):
+                await anext(pieces)
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(anext(pieces), 0.05)
+            daemon.process.send_signal(signal.SIGCONT)
+            while (piece := await patiently(pieces)) is not None:
+                keys += piece
+            return keys
+
+    async def patiently(pieces):
+        try:
+            return await anext(pieces, None)
+        except kestrel.Unavailable:
+            return await patiently(pieces)
+
+    assert asyncio.run(run()) == KEYS
+
+
+def test_an_asyncio_transaction_ends_if_its_function_raises_stop_iteration(desk):
+    async def run():
+        async with kestrel.aio.Terminal(desk[0], sharing="attached") as terminal:
+            with pytest.raises(RuntimeError, match="StopIteration"):
+                await asyncio.wait_for(terminal.transact(lambda _: next(iter([]))), DEADLINE_S)
+
+    asyncio.run(run())
+
+
+def test_asyncio_works_in_a_forked_child(desk):
+    async def read():
+        async with kestrel.aio.Terminal(desk[0], sharing="attached") as terminal:
+            await terminal.read([SHARE])
+
+    asyncio.run(read())
+    time.sleep(0.5)  # Its threads fall idle.
+    child = multiprocessing.get_context("fork").Process(target=lambda: asyncio.run(read()))
+    child.start()
+    child.join(DEADLINE_S)
+    child.kill()
+    assert child.exitcode == 0
+
+
+def test_java_passes_on_any_failure_and_waits_for_the_reads_of_a_lent_snapshot(feed):
+    done = programs.run(*JAVA, ROOT / "tests/end_to_end/FailingFunctions.java", feed.terminal_config)
+    assert done.stdout.splitlines() == ["java.io.IOException: undeclared", "100 failures"]
