@@ -5,7 +5,9 @@ import copy
 import multiprocessing
 import pickle
 import signal
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -54,6 +56,20 @@ def test_an_attached_transaction_does_not_return_in_a_gap_of_what_it_read(desk):
         with pytest.raises(kestrel.Unavailable):
             terminal.transact(read_and_lose, timeout=6)
         assert runs
+
+
+def test_a_second_caller_of_a_portfolio_keeps_its_own_timeout(desk):
+    file, _, dark = desk
+    with kestrel.Terminal(file, sharing="attached") as terminal, ThreadPoolExecutor() as pool:
+        portfolio, waits = terminal.portfolio(f"symbol,quantity\n{OPTION},1\n"), threading.Event()
+        portfolio.value()
+        darken(terminal, dark)
+        first = pool.submit(portfolio.value, on_progress=lambda _: waits.set())
+        assert waits.wait(DEADLINE_S)
+        with pytest.raises(kestrel.Waiting, match="contended"):
+            portfolio.value(timeout=0.2)
+        dark.clear()
+        assert first.result().totals
 
 
 @pytest.mark.parametrize("kind", ["read", "scan", "transact", "value", "watch"])

@@ -315,6 +315,22 @@ def test_python_values_a_file_as_the_command_does(either_way, tmp_path):
             terminal.portfolio(standard, prices=["colour"]).value()
 
 
+def test_a_program_in_a_sandbox_trusts_no_daemon_whose_user_it_cannot_tell(feed, tmp_path):
+    def finds_the_daemon(*sandbox):
+        script = (
+            "import kestrel, sys; print(kestrel.Terminal(sys.argv[1], sharing='attached').fields(timeout=5))"
+        )
+        environment = os.environ | {"PYTHONPATH": str(BUILD / "python")}
+        command = [*sandbox, sys.executable, "-c", script, feed.terminal_config]
+        done = programs.run(*command, env=environment, check=False)
+        assert done.returncode == 0 or "kestrel.values." in done.stderr, done.stderr
+        return done.returncode == 0
+
+    with Daemon(feed, tmp_path / "daemon"):
+        wait_until(lambda: finds_the_daemon("unshare", "--map-root-user"), "the daemon of a mapped user")
+        assert not finds_the_daemon("unshare", "--user")
+
+
 def test_java_makes_every_call(feed):
     done = programs.run(*JAVA, ROOT / "tests/end_to_end/EveryCall.java", feed.terminal_config)
     assert done.stdout.splitlines() == [

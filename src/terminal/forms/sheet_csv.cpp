@@ -20,8 +20,13 @@ bool is_letter(char each) {
   return (each >= 'a' && each <= 'z') || (each >= 'A' && each <= 'Z') || (each & 0x80) != 0;
 }
 
+/// A sheet that splits at another separator than the comma takes no notice of our quotes. These could then
+/// end a cell, and let a formula begin the next.
+bool may_escape(char each) { return static_cast<unsigned char>(each) < ' ' || each == ';' || each == '|'; }
+
 bool is_plainly_text(std::string_view text) {
   if (text.empty()) return true;
+  if (std::ranges::any_of(text, may_escape)) return false;
   if (!is_letter(text.front()) || (text.front() & 0x80) != 0) return false;
   const std::string_view word(text.begin(), std::ranges::find_if_not(text, is_letter));
   const std::string_view rest = text.substr(word.size());
@@ -74,7 +79,7 @@ std::string kept_as_text(std::string_view text) {
       formula += "\"&\"";
       length = 1;
     }
-    if (static_cast<unsigned char>(each) < ' ') {
+    if (may_escape(each)) {
       formula += fmt::format("\"&CHAR({})&\"", static_cast<int>(each));
     } else {
       formula.append(each == '"' ? 2 : 1, each);

@@ -20,6 +20,13 @@ TEST(Sheet, TextStaysText) {
   EXPECT_EQ(kept_as_text(std::string(251, '1')), "=\"" + std::string(250, '1') + R"("&"1")");
 }
 
+TEST(SheetText, HoldsNothingThatAnotherSeparatorCouldTurnIntoAFormula) {
+  for (const char separator : {';', '|', '\t', '\n', '\r'}) {
+    EXPECT_EQ(kept_as_text(std::string("Acme") + separator + "=6*7"),
+              "=\"Acme\"&CHAR(" + std::to_string(separator) + ")&\"=6*7\"");
+  }
+}
+
 TEST(Forms, NoneCallsAKeyOfAnotherChannelAbsent) {
   const Answer answer{
       .stamp = {.version = 7},

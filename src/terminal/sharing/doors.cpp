@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 #include <sys/un.h>
 
+#include <fstream>
 #include <thread>
 
 #include "base/record/text.h"
@@ -46,6 +47,18 @@ ino_t file_of(const Door& door) {
   return lstat((door.folder / door.name).c_str(), &status) == 0 ? status.st_ino : 0;
 }
 
+/// In a user namespace, the kernel gives one number to every user that has no mapping there.
+bool may_be_anybody(uid_t user) {
+  uid_t overflow = 65534;
+  std::ifstream("/proc/sys/kernel/overflowuid") >> overflow;
+  if (user != overflow) return false;
+  uid_t inside = 0;
+  uid_t outside = 0;
+  uid_t mapped = 0;
+  std::ifstream("/proc/self/uid_map") >> inside >> outside >> mapped;
+  return mapped != std::numeric_limits<uid_t>::max();
+}
+
 std::string door_name(const config::TerminalConfig& config) {
   return fmt::format("{:016x}-{}-{:08x}.socket", config.feed, to_hex(as_text(config.root_key).substr(0, 8)),
                      protocol_digest());
@@ -58,7 +71,7 @@ std::optional<Connection> Door::knock() const try {
   os::Descriptor socket = local_socket();
   if (connect(socket.get(), address.get(), address.size) != 0) return std::nullopt;
   Connection connection(std::move(socket));
-  if (folder.empty() && connection.peer() != user) return std::nullopt;
+  if (folder.empty() && (connection.peer() != user || may_be_anybody(user))) return std::nullopt;
   return connection;
 } catch (const std::system_error&) {
   return std::nullopt;

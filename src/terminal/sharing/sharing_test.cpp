@@ -230,6 +230,15 @@ TEST_F(OneAttachment, NoAnswerPassesOneThatIsStillBeingBuilt) {
   leaving = {};
 }
 
+TEST_F(OneAttachment, WaitsForItsTurnOnlyUntilItsDeadline) {
+  std::jthread([&] { attachment->order().reserve(kPatience); }).join();
+  const auto outcome = attachment->give({.deadline = Wait::Clock::now()}, [&] {
+    return Fetched{fetch(), link.get()};
+  });
+  ASSERT_EQ(outcome.index(), 1U);
+  EXPECT_EQ(std::get<Progress>(outcome).cause, Cause::kContended);
+}
+
 TEST_F(OneAttachment, AGapRevokesOnlyAnswersOfItsOwnChannel) {
   Stamp stamp = fetch().answer.stamp;
   stamp.basis.gaps = link->bulletin().editions.revocations;
