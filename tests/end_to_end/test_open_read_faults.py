@@ -19,7 +19,6 @@ def terminal_with(feed, folder, settings):
     return library.Terminal(folder / "terminal.toml", state_folder=folder / "state")
 
 
-@known_fault("the key past a prefix need not be UTF-8, and is altered on its way to the caller")
 def test_a_range_that_is_left_out_holds_the_keys_of_a_cyrillic_prefix(make_feed, tmp_path):
     feed = make_feed(schema={**SCHEMA, "channels": [{"name": "options", "prefixes": ["оп"]}]})
     with terminal_with(feed, tmp_path, 'channels = ["rest"]') as terminal:

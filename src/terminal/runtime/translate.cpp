@@ -1,9 +1,24 @@
 #include "terminal/runtime/translate.h"
 
+#include <boost/locale/encoding_utf.hpp>
 #include <set>
 
 namespace kestrel::runtime {
 namespace {
+
+/// The bound past a prefix has 1 added to its last byte, which may spoil its UTF-8. No key lies between it
+/// and the text whose last character is the next.
+std::string as_valid_text(std::string bound) {
+  using boost::locale::conv::utf_to_utf;
+  if (utf_to_utf<char>(bound) == bound) return bound;
+  std::string prefix = bound;
+  --prefix.back();
+  std::u32string characters = utf_to_utf<char32_t>(prefix);
+  characters.erase(characters.find_last_not_of(U'\U0010FFFF') + 1);
+  if (characters.empty()) return bound;
+  characters.back() = characters.back() == U'\uD7FF' ? U'\uE000' : characters.back() + 1;
+  return utf_to_utf<char>(characters);
+}
 
 FieldInfo::Type to_public(FieldType type) {
   switch (type) {
@@ -184,8 +199,8 @@ Answer to_answer(core::CoreAnswer&& answer, const std::optional<std::string>& pr
   for (const FieldIndex field : answer.fields) out.fields.push_back(describe(*answer.schema, groups, field));
   out.more = answer.more;
   for (const KeyRun& run : answer.left_out) {
-    out.left_out.push_back({std::string(answer.schema->channels.name(run.channel)), run.range.lower,
-                            run.range.upper.value_or(""),
+    out.left_out.push_back({std::string(answer.schema->channels.name(run.channel)),
+                            as_valid_text(run.range.lower), as_valid_text(run.range.upper.value_or("")),
                             answer.barred.has(run.channel) ? KeyStatus::kNotEntitled : KeyStatus::kNotHeard});
   }
   out.route = static_cast<Route>(answer.route);
