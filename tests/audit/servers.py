@@ -52,6 +52,7 @@ def feed_settings(plan: Plan) -> str:
         lines += [f"port = {plan.server_port(server)}"]
         lines += [f"{name} = {port}" for port, name in enumerate(OWN_PORTS, status_port(0, server))]
     lines += ["[air]", f'group = "239.255.77.1:{MONITOR_PORT}"', f'destinations = ["{HOST}:{LINK_PORT}"]']
+    lines += [f'unwatched = ["{HOST}:{LINK_PORT}"]']
     lines += [f"{name} = {value}" for name, value in plan.link.items()]
     return "\n".join([*lines, *map(publisher_section, PUBLISHER_SETTINGS)])
 

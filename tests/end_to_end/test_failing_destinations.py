@@ -10,7 +10,7 @@ import redis
 
 from harness import KESTREL, kestrel, wait_until
 from rig.programs import running
-from server_rig import edit_settings, standbys
+from server_rig import standbys
 from terminal_daemon import Daemon
 from test_cut_link import HOSTS, Machine, ip, machines, start_feed  # noqa: F401
 
@@ -61,15 +61,18 @@ def make_site(make_feed, machines, tmp_path):  # noqa: F811
         ip("link add unplugged up arp off type veth peer loose", *machine.wrapper)
 
     def make(*relays, settings=(), healthy=True, answers=False):
-        """Without `answers`, a relay is as mute as a modulator."""
+        """Without `answers`, a relay is as mute as a modulator, and is declared unwatched."""
         if not answers:
             ip(f"rule add {ANSWERS} blackhole")
             stack.callback(ip, f"rule delete {ANSWERS} blackhole")
         addresses = ", ".join(f'"{relay}:7701"' for relay in relays)
-        feed = start_feed(make_feed, machines, f"destinations = [{addresses}]", *settings, healthy=healthy)
+        air = f"destinations = [{addresses}]", f"unwatched = [{'' if answers else addresses}]"
+        feed = start_feed(make_feed, machines, *air, *settings, healthy=False)
         heading = feed.terminal_config.read_text().partition("[[lines]]")[0]
         feed.terminal_config.write_text(heading + '[[lines]]\naddress = "127.0.0.1:7900"\n')
         site = Site(feed, machines, east, stack.enter_context(Daemon(feed, tmp_path / "daemon")))
+        if healthy:
+            feed.start()
         volume = wait_until(site.write)
         wait_until(lambda: site.shows(volume))
         return site
@@ -142,7 +145,7 @@ def test_a_server_that_knows_the_relay_by_another_address_takes_over(make_site):
     with running(KESTREL, "relay", "--listen", f"{WEST}:7701", "--to", "127.0.0.1:7900"):
         for server in standbys(site.feed):
             server.stop()
-            edit_settings(server, EAST, WEST)
+            server.config.write_text(server.config.read_text().replace(EAST, WEST))
             server.start(*site.hosts[server.host].wrapper)
             site.feed.wait_until_healthy()
         kestrel("handover", old.config, "--to", old.name)
@@ -207,7 +210,6 @@ def test_no_server_acknowledges_once_the_relays_host_is_known_to_have_vanished(m
 
 def test_a_restart_of_all_servers_does_not_hide_a_lost_relay(make_site, router):
     site = make_site(EAST, answers=True)
-    wait_until(lambda: all((server.data / "relays").exists() for server in site.feed.servers))
     ip(f"rule add to {EAST} blackhole", *router.wrapper)
     site.feed.kill()
     for server in site.feed.servers:
@@ -241,5 +243,5 @@ def test_a_relay_that_can_pass_nothing_on_gets_no_write_acknowledged(make_site):
     site.relay.terminate()
     site.relay.wait()
     with running(KESTREL, "relay", "--listen", f"{EAST}:7701", "--to", "203.0.113.1:7900"):
-        wait_until(lambda: site.problems().count("does not answer") == len(HOSTS))
+        wait_until(lambda: site.problems().count("cannot pass the air on") == len(HOSTS))
         assert [site.write() for _ in range(4)] == [None] * 4

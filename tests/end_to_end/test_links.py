@@ -59,7 +59,8 @@ def listener():
 
 def feed_with_a_copy_to(listener, make_feed, *lines, **options):
     feed = make_feed(start=False, **options)
-    set_air(feed, f'destinations = ["127.0.0.1:{listener.getsockname()[1]}"]', *lines)
+    copy = f'["127.0.0.1:{listener.getsockname()[1]}"]'
+    set_air(feed, f"destinations = {copy}", f"unwatched = {copy}", *lines)
     return feed.start()
 
 

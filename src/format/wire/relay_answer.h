@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/record/bytes.h"
+#include "base/record/channel_set.h"
 
 namespace kestrel::wire {
 
@@ -11,22 +12,29 @@ inline constexpr Duration kRelayAnswerInterval = std::chrono::milliseconds(50);
 /// "KRLY", when written.
 inline constexpr std::uint32_t kRelayAnswerMark = 0x594c524b;
 
-/// `repeated` counts the bytes that the relay has passed on since it started, from any sender. As packets,
-/// the standbys' probes could outnumber the air.
-inline Bytes write_relay_answer(std::uint64_t repeated) {
-  Bytes answer;
-  Writer out(answer);
+struct RelayAnswer {
+  /// The bytes that the relay has passed on since it started, from any sender. As packets, the standbys'
+  /// probes could outnumber the air.
+  std::uint64_t repeated = 0;
+  ChannelSet channels = ChannelSet::every();  ///< It repeats these, and knows of no failure beyond it.
+};
+
+inline Bytes write_relay_answer(RelayAnswer answer) {
+  Bytes datagram;
+  Writer out(datagram);
   out.fixed(kRelayAnswerMark);
-  out.fixed(repeated);
-  return answer;
+  out.fixed(answer.repeated);
+  out.fixed(answer.channels.bits());
+  return datagram;
 }
 
 /// Further bytes are ignored, since a relay may be of a later release.
-inline std::optional<std::uint64_t> read_relay_answer(ByteView datagram) {
-  if (datagram.size() < sizeof kRelayAnswerMark + sizeof(std::uint64_t)) return std::nullopt;
+inline std::optional<RelayAnswer> read_relay_answer(ByteView datagram) {
+  if (datagram.size() < sizeof kRelayAnswerMark + sizeof(std::uint64_t) + sizeof(std::uint16_t))
+    return std::nullopt;
   Reader in(datagram);
   if (in.fixed<std::uint32_t>() != kRelayAnswerMark) return std::nullopt;
-  return in.fixed<std::uint64_t>();
+  return RelayAnswer{in.fixed<std::uint64_t>(), ChannelSet::from_bits(in.fixed<std::uint16_t>())};
 }
 
 }  // namespace kestrel::wire

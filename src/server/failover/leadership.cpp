@@ -184,6 +184,8 @@ std::string Leadership::refusal(const Observation& seen, ChannelIndex channel, I
   if (unheard && seen.self.reach.stranded)
     return "no monitor hears the air, and no destination that serves terminals can be reached";
   if (unheard) return "no monitor hears the air";
+  if (seen.self.reach.unserved.has(channel)) return "no destination that serves terminals carries the air";
+  if (!seen.self.reach.objection.empty()) return seen.self.reach.objection;
   if (seen.watermarks[channel].awaits_pages())
     return "reports were given up, and not every page has aired again";
   return "";

@@ -2,22 +2,37 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <string>
 #include <vector>
 
 #include "base/record/bytes.h"
+#include "base/record/channel_set.h"
 
 namespace kestrel::failover {
+
+/// What the witnesses behind one destination are telling a server. A silent one adds nothing.
+struct WitnessReport {
+  std::string behind;  ///< Empty for the feed as a whole, whose air is either read or ignored.
+  ChannelSet read;
+  ChannelSet unread;
+
+  bool operator==(const WitnessReport&) const = default;
+};
 
 /// Destinations are named by address, since each server may have a list of its own.
 struct Reach {
   std::vector<std::string> failing;
-  std::vector<std::string> working;      ///< All the others.
-  std::vector<std::string> proven;       ///< A standby has just probed these, and they work.
-  std::vector<std::string> answering;    ///< These have answered this server at some time.
-  bool stranded = false;                 ///< No destination that serves terminals gets its packets.
-  std::vector<std::string> lossy;        ///< These have lately lost most of its air, though they answer.
-  std::vector<std::string> unwitnessed;  ///< The witnesses behind these tell it that they hear nothing.
+  std::vector<std::string> working;    ///< All the others.
+  std::vector<std::string> proven;     ///< A standby has just probed these, and they work.
+  std::vector<std::string> repeating;  ///< These are relays that are repeating its air.
+  bool stranded = false;               ///< No destination that serves terminals gets its packets.
+  std::vector<std::string> lossy;      ///< These have lately lost most of its air, though they answer.
+  std::vector<std::string> resting;    ///< A router's refusal has just made it pause these.
+  std::vector<std::string> witnessed;  ///< Their witnesses have left it in no doubt.
+  std::vector<WitnessReport> reports;  ///< At first hand, since hearsay that was passed on would never end.
+  ChannelSet unserved;                 ///< No destination that serves terminals carries these.
+  std::string objection;               ///< Why the witnesses let nothing be published, if they do.
 
   /// Whether another server's destination might make up for one at which this server fails.
   [[nodiscard]] bool lacks(const std::string& address) const {
@@ -34,22 +49,37 @@ struct Reach {
   bool operator==(const Reach&) const = default;
 };
 
+inline constexpr std::array kAddressListsOfReach{&Reach::failing,   &Reach::working, &Reach::proven,
+                                                 &Reach::repeating, &Reach::lossy,   &Reach::resting,
+                                                 &Reach::witnessed};
+
 inline void write_reach(Writer& out, const Reach& reach) {
-  for (const auto* addresses :
-       {&reach.failing, &reach.working, &reach.proven, &reach.answering, &reach.lossy, &reach.unwitnessed}) {
-    out.varint(addresses->size());
-    for (const std::string& address : *addresses) out.text(address);
+  for (const auto list : kAddressListsOfReach) {
+    out.varint((reach.*list).size());
+    for (const std::string& address : reach.*list) out.text(address);
   }
   out.varint(reach.stranded ? 1 : 0);
+  out.varint(reach.reports.size());
+  for (const WitnessReport& report : reach.reports) {
+    out.text(report.behind);
+    out.varint(report.read.bits());
+    out.varint(report.unread.bits());
+  }
+  out.varint(reach.unserved.bits());
+  out.text(reach.objection);
 }
 
 inline Reach read_reach(Reader& in) {
+  const auto channels = [&] { return ChannelSet::from_bits(in.bounded<std::uint16_t>()); };
   Reach reach;
-  for (auto* addresses :
-       {&reach.failing, &reach.working, &reach.proven, &reach.answering, &reach.lossy, &reach.unwitnessed}) {
-    for (auto left = in.bounded(in.remaining()); left > 0; --left) addresses->emplace_back(in.text());
+  for (const auto list : kAddressListsOfReach) {
+    for (auto left = in.bounded(in.remaining()); left > 0; --left) (reach.*list).emplace_back(in.text());
   }
   reach.stranded = in.bounded(1) == 1;
+  for (auto left = in.bounded(in.remaining()); left > 0; --left)
+    reach.reports.push_back({std::string(in.text()), channels(), channels()});
+  reach.unserved = channels();
+  reach.objection = in.text();
   return reach;
 }
 

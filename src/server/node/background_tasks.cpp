@@ -7,7 +7,6 @@
 #include "base/os/huge_pages.h"
 #include "base/record/version_pace.h"
 #include "server/sequencer/timing.h"
-#include "server/uplink/answering_relays.h"
 
 namespace kestrel::node {
 namespace {
@@ -98,12 +97,7 @@ void send_heartbeats(NodeContext& node, const std::string& name, peers::PeerClie
 }
 
 void save_what_was_heard(NodeContext& node, const std::stop_token& stop) {
-  std::vector<std::string> saved;
-  for (; !stop.stop_requested(); os::pause(stop, sequencer::kHeartbeatLifetime)) {
-    node.highest_air.save();
-    const std::vector<std::string> relays = node.sending.status().reach.answering;
-    if (relays != saved && uplink::write_answering_relays(node.config, relays, node.warnings)) saved = relays;
-  }
+  for (; !stop.stop_requested(); os::pause(stop, sequencer::kHeartbeatLifetime)) node.highest_air.save();
 }
 
 }  // namespace

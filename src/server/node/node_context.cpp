@@ -70,7 +70,9 @@ NodeContext::NodeContext(const settings::ServerConfig& settings, etcd_log::Repli
       trimmer(log, trimmed),
       checkpoints(config, warnings, for_each),
       sending(config, transmitter, uplinks, peers, warnings,
-              [this] { return status::unwitnessed_destinations(witnesses.testimonies()); }),
+              [this] {
+                return status::witness_reports(witnesses.testimonies(), node_status.get(), os::local_now());
+              }),
       listening(config.air.monitor, monitor, uplinks, awaited_report) {}
 
 void NodeContext::put_versions_first() const {

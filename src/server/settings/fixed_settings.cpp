@@ -33,6 +33,7 @@ FixedSettings fixed_settings_of(const ServerConfig& config) {
       {"air.ttl", std::to_string(air.ttl)},
       {"air.dscp", std::to_string(air.dscp)},
       {"air.destinations", ""},
+      {"air.unwatched", ""},
       {"air.monitor", spelled(air.monitor)},
       {"air.link_delay_ms", std::to_string(air.link_delay.count())},
       {"tls.authority", config.tls ? with_contents(config.tls->authority) : ""},
@@ -41,6 +42,8 @@ FixedSettings fixed_settings_of(const ServerConfig& config) {
   };
   for (const config::HostPort& relay : air.destinations)
     settings["air.destinations"] += relay.to_string() + " ";
+  for (const config::HostPort& address : air.unwatched)
+    settings["air.unwatched"] += address.to_string() + " ";
   if (config.servers_revision > 0) return settings;  // The log has the servers.
   for (const ServerAddress& it : config.servers) {
     settings["servers"] += fmt::format("{} {} {} {} {} {} {} {}\n", it.name, it.site, it.host, it.resp_port,

@@ -136,7 +136,7 @@ AirConfig read_air(const config::SettingsTable& table) {
                     "terminals_on_group", "uplink", "monitor", "link_delay_ms", "rate_bits_per_s",
                     "max_packet_bytes", "terminal_cache_bytes", "design_loss", "history_share", "hot_records",
                     "hot_period_s", "hot_share", "repair_window_s", "repair_share", "first_repair_speed",
-                    "other_repair_speed", "channel_step", "caps", "terminals",
+                    "other_repair_speed", "channel_step", "caps", "terminals", "unwatched",
                     // The settings files of 0.2.0 may have these two, which have no effect.
                     "first_read_weight", "warm_up_s"});
   AirConfig air;
@@ -156,6 +156,11 @@ AirConfig read_air(const config::SettingsTable& table) {
   air.ttl = static_cast<int>(table.integer("ttl", 0, 255, air.ttl));
   air.dscp = static_cast<int>(table.integer("dscp", 0, os::kHighestDscp, air.dscp));
   air.destinations = table.addresses("destinations");
+  air.unwatched = table.addresses("unwatched");
+  for (const config::HostPort& address : air.unwatched) {
+    if (std::ranges::count(air.destinations, address) == 0)
+      table.refuse("unwatched", "wanted some of the air's `destinations`, found " + address.to_string());
+  }
   air.link_delay = config::read_link_delay(table);
   if (!air.multicast && air.destinations.empty()) {
     table.refuse("group", "the air goes nowhere. Set a multicast `group`, unicast `destinations`, or both");

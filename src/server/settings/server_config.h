@@ -29,6 +29,7 @@ struct AirConfig {
   int ttl = 1;                            ///< For multicast.
   int dscp = 0;
   std::vector<config::HostPort> destinations;  ///< Unicast copies, for relays.
+  std::vector<config::HostPort> unwatched;     ///< Those of them that count as working without evidence.
   bool terminals_on_group = true;              ///< Otherwise only the monitors hear `multicast`.
   config::Line monitor;   ///< Where this server listens to the air. By default, `multicast`.
   Duration link_delay{};  ///< The least time from the sender to a monitor.

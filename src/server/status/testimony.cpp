@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "base/record/limits.h"
@@ -9,8 +10,9 @@
 namespace kestrel::status {
 namespace {
 
-/// A terminal that has only just started may not have heard a packet yet.
-constexpr int kConvincingDeafReplies = 2;
+constexpr int kConvincingStaleReplies = 6;
+/// A reply that there is no signal at all counts as so many.
+constexpr int kWeightOfDeafReply = 3;
 
 std::string complaint_in(const nlohmann::json& status) {
   if (status.at("state") != "live") return "cannot read: " + status.at("reason").get<std::string>();
@@ -22,17 +24,52 @@ std::string complaint_in(const nlohmann::json& status) {
   return "";
 }
 
+void take_channels(const nlohmann::json& status, Testimony& testimony) {
+  const auto wear = [&](ChannelIndex channel, const nlohmann::json& cause) {
+    int& left = testimony.patience[channel];
+    left = std::max(left - (cause == "no_signal" ? kWeightOfDeafReply : 1), 0);
+  };
+  const nlohmann::json& listed = status.at("channels");
+  if (listed.empty()) {  // It has restarted, and heard no schema.
+    for (const ChannelIndex channel : testimony.channels) wear(channel, status.at("cause"));
+    return;
+  }
+  testimony.channels = {};
+  for (const ChannelIndex channel : ChannelSet::first(std::min(listed.size(), kMaxChannels))) {
+    const nlohmann::json& own = listed.at(channel);
+    if (own.at("state") == "not_heard" || own.at("cause") == "not_entitled") continue;
+    testimony.channels.add(channel);
+    if (own.at("state") == "live") {
+      testimony.live.add(channel);
+      testimony.patience[channel] = kConvincingStaleReplies;
+    } else {
+      wear(channel, own.at("cause"));
+    }
+  }
+}
+
+failover::WitnessReport report_of(const Testimony& testimony, Lineage present, FeedTime now) {
+  const bool is_current = testimony.lineage == present && testimony.time >= now - kOnAirDeadline;
+  failover::WitnessReport report;
+  (is_current ? report.read : report.unread) = testimony.live;
+  for (const ChannelIndex channel : testimony.channels) {
+    if (testimony.patience[channel] == 0) report.unread.add(channel);
+  }
+  return report;
+}
+
 }  // namespace
 
 void Testimony::take(const std::string& reply) {
-  const int deaf_before = std::exchange(*this, {name, behind}).deaf_replies;
+  *this = {.name = name, .behind = behind, .channels = channels, .patience = patience};
   if (reply.empty()) return;
   try {
     const auto status = nlohmann::json::parse(reply);
     complaint = complaint_in(status);
-    if (status.at("cause") == "no_signal") deaf_replies = std::min(deaf_before + 1, kConvincingDeafReplies);
+    take_channels(status, *this);
     lineage = status.at("lineage");
     time = FeedTime(Duration(std::stoll(status.at("time_ns").get<std::string>())));
+    cause = status.at("cause");
   } catch (const std::exception&) {
     complaint = "gives no status. Check its address and its token";
   }
@@ -44,15 +81,34 @@ std::string Testimony::trouble(Lineage present, FeedTime now) const {
   return time < now - kOnAirDeadline ? "hears the air too late" : "";
 }
 
-std::vector<std::string> unwitnessed_destinations(std::span<const Testimony> testimonies) {
-  std::vector<std::string> destinations;
+std::vector<failover::WitnessReport> witness_reports(std::span<const Testimony> testimonies,
+                                                     const failover::NodeStatus& server, Instant now) {
+  if (testimonies.empty() || server.role < failover::Role::kStandby || !server.barred.empty()) return {};
+  const FeedTime feed_time = server.feed_time(now).value_or(FeedTime()) + server.stamp_lead;
+  std::map<std::string, failover::WitnessReport> by_destination;
+  bool any_reads = false;
+  bool any_rejects = false;
+  bool any_ignores = false;  // For a cause that may be its own, such as its clock.
   for (const Testimony& one : testimonies) {
-    const auto doubts_it = [&](const Testimony& other) {
-      return other.behind == one.behind && other.deaf_replies < kConvincingDeafReplies;
-    };
-    if (std::ranges::none_of(testimonies, doubts_it)) destinations.push_back(one.behind);
+    if (one.cause.empty()) continue;
+    const failover::WitnessReport said = report_of(one, server.lineage, feed_time);
+    any_reads = any_reads || !said.read.empty();
+    any_rejects = any_rejects || one.cause == "old_lineage" || one.cause == "wrong_key";
+    any_ignores =
+        any_ignores || one.cause == "clock_skew" || one.cause == "too_old" || said.unread.meets(one.live);
+    if (one.behind.empty()) continue;
+    by_destination[one.behind].read |= said.read;
+    by_destination[one.behind].unread |= said.unread;
   }
-  return destinations;
+  std::vector<failover::WitnessReport> reports(1);
+  if (any_reads && !any_rejects) {
+    reports.front().read = ChannelSet::every();
+  } else if (any_rejects || any_ignores) {
+    reports.front().unread = ChannelSet::every();
+  }
+  for (const auto& [address, said] : by_destination)
+    reports.push_back({address, said.read, said.unread - said.read});
+  return reports;
 }
 
 }  // namespace kestrel::status

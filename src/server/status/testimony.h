@@ -5,7 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "base/record/basics.h"
+#include "server/failover/node_status.h"
+#include "server/failover/reach.h"
 
 namespace kestrel::status {
 
@@ -14,8 +15,12 @@ struct Testimony {
   std::string behind;  ///< The destination through which it hears the air, if that is declared.
   std::string complaint = "does not answer";
   Lineage lineage = 0;
-  FeedTime time;         ///< Of its newest version.
-  int deaf_replies = 0;  ///< In a row.
+  FeedTime time;        ///< Of its newest version.
+  std::string cause;    ///< Of its state. Empty while it gives no status.
+  ChannelSet channels;  ///< Those that it listens to, as it last named them.
+  ChannelSet live;
+  /// How many more replies may find a channel stale, before that is no ordinary gap.
+  ByChannel<int> patience{};
 
   /// Takes a terminal's status as JSON, or empty text if none came.
   void take(const std::string& reply);
@@ -23,7 +28,9 @@ struct Testimony {
   [[nodiscard]] std::string trouble(Lineage present, FeedTime now) const;
 };
 
-/// The destinations behind which every witness says that it hears nothing.
-std::vector<std::string> unwitnessed_destinations(std::span<const Testimony> testimonies);
+/// One for each destination that has witnesses, and one for the feed as a whole. A server that does not
+/// follow the log cannot judge them, and gets none.
+std::vector<failover::WitnessReport> witness_reports(std::span<const Testimony> testimonies,
+                                                     const failover::NodeStatus& server, Instant now);
 
 }  // namespace kestrel::status

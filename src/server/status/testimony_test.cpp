@@ -11,7 +11,8 @@ using namespace std::chrono_literals;
 using testing::HasSubstr;
 
 std::string terminal_status(const char* state, const char* cause, const char* channel_state = "live") {
-  const nlohmann::json channel{{"name", "fx"}, {"state", channel_state}, {"reason", "a gap"}};
+  const nlohmann::json channel{
+      {"name", "fx"}, {"state", channel_state}, {"cause", cause}, {"reason", "a gap"}};
   return nlohmann::json{{"state", state},          {"cause", cause},
                         {"reason", "why"},         {"lineage", 7},
                         {"time_ns", "1000000000"}, {"channels", nlohmann::json::array({channel})}}
@@ -35,14 +36,63 @@ TEST(Testimony, IsGoodOnlyFromATerminalThatReadsThisFeedInTime) {
   }
 }
 
-TEST(Testimony, ADestinationIsBlamedOnlyWhileAllBehindItKeepHearingNothing) {
-  std::vector<Testimony> all{{"one", "east"}, {"two", "east"}, {"three", "west"}};
-  for (int round = 0; round < 2; ++round) {
-    EXPECT_THAT(unwitnessed_destinations(all), testing::IsEmpty());
-    for (Testimony& each : all) each.take(terminal_status("stale", "no_signal"));
+class ThreeWitnesses : public testing::Test {
+ protected:
+  ThreeWitnesses() {
+    for (Testimony& each : all) each.take(terminal_status("live", "none"));
   }
+
+  [[nodiscard]] std::string verdict(const std::string& behind) const {
+    const auto reports = witness_reports(all, server, Instant());
+    const auto report = std::ranges::find(reports, behind, &failover::WitnessReport::behind);
+    if (report == reports.end() || (report->read | report->unread).empty()) return "none";
+    return report->unread.empty() ? "read" : "unread";
+  }
+
+  std::vector<Testimony> all{{"one", "east"}, {"two", "east"}, {"three", "west"}};
+  failover::NodeStatus server{.role = failover::Role::kStandby, .lineage = 7};
+};
+
+TEST_F(ThreeWitnesses, BlameADestinationOnceNoneBehindItReads) {
   all[1].take("");
-  EXPECT_THAT(unwitnessed_destinations(all), testing::ElementsAre("west"));
+  EXPECT_EQ(verdict("east"), "read");
+  for (const char* expected : {"none", "unread"}) {
+    all[0].take(terminal_status("stale", "no_signal", "stale"));
+    EXPECT_EQ(verdict("east"), expected);
+  }
+  EXPECT_EQ(verdict("west"), "read");
+  all[1].take(terminal_status("live", "none"));
+  EXPECT_EQ(verdict("east"), "read");
+}
+
+TEST_F(ThreeWitnesses, BlameADestinationForAnyStalenessThatLasts) {
+  for (int reply = 0; reply < 6; ++reply) {
+    EXPECT_NE(verdict("west"), "unread");
+    all[2].take(terminal_status("stale", "weak_signal", "stale"));
+  }
+  EXPECT_EQ(verdict("west"), "unread");
+}
+
+TEST_F(ThreeWitnesses, ObjectIfOneRejectsTheAir) {
+  for (const char* cause : {"old_lineage", "wrong_key"}) {
+    all[0].take(terminal_status("stale", cause, "stale"));
+    EXPECT_EQ(verdict(""), "unread");
+  }
+}
+
+TEST_F(ThreeWitnesses, ObjectToTheClocksOnlyIfNoneReads) {
+  for (Testimony& each : all) {
+    EXPECT_EQ(verdict(""), "read");
+    each.take(terminal_status("stale", "clock_skew", "stale"));
+  }
+  EXPECT_EQ(verdict(""), "unread");
+}
+
+TEST_F(ThreeWitnesses, ObjectIfTheyFollowOtherServers) {
+  server.lineage = 6;
+  EXPECT_EQ(verdict(""), "unread");
+  server.role = failover::Role::kCatchingUp;
+  EXPECT_EQ(verdict(""), "none");
 }
 
 }  // namespace

@@ -14,7 +14,6 @@ constexpr Duration kUntilArpGivesUp = 3500ms;
 /// By Error. Each is a little longer than the time between two such errors of a lasting failure.
 constexpr std::array<Duration, 3> kErrorCurrentFor{5 * kProbeInterval, 1500ms, kRest + kUntilArpGivesUp};
 constexpr Duration kBetweenBounces = 1s;
-constexpr Duration kLastingFailure = 250ms;
 /// A destination fails if more than one datagram in kChokedShare is refused over this span.
 constexpr Duration kTallySpan = 1s;
 constexpr std::uint64_t kChokedShare = 4;
@@ -41,7 +40,10 @@ void DestinationHealth::failed(Error error, Instant now, std::int64_t rivals) {
   current_for_ = span;
   lasting_ = lasting_ || error == Error::kUnreachable || now - first_error_ >= kLastingFailure;
   doubted_until_ = now + 2 * span;
+  if (error == Error::kUnreachable && !answers_.expected()) rest(now);
 }
+
+void DestinationHealth::rest(Instant now) { rests_until_ = now + kRest; }
 
 void DestinationHealth::accepted() {
   if (error_ == Error::kRefused) last_error_.reset();
@@ -55,8 +57,22 @@ void DestinationHealth::await_routers(Instant now) {
   doubted_until_ = std::max(doubted_until_, now + kUntilArpGivesUp);
 }
 
-void DestinationHealth::answered(std::uint64_t repeated, Instant now) {
-  answers_.answered(repeated, air_taken_, now);
+void DestinationHealth::review(const failover::Reach& all, Instant now) {
+  answers_.review();
+  if (witnesses_) witnesses_->review(all);
+  unwitnessed_since_ =
+      witnessed_channels().empty() ? std::optional(unwitnessed_since_.value_or(now)) : std::nullopt;
+}
+
+ChannelSet DestinationHealth::witnessed_channels() const {
+  if (!witnesses_) return ChannelSet::every();
+  const bool has_no_other_evidence = needs_evidence_ && !answers_.ever();
+  return (has_no_other_evidence ? witnesses_->lately_read() : ChannelSet::every()) - witnesses_->doubted();
+}
+
+void DestinationHealth::answered(wire::RelayAnswer answer, Instant now) {
+  rests_until_ = {};
+  answers_.answered(answer, air_taken_, now);
   if (error_ != Error::kRefused) last_error_.reset();
   if (!has_error(now)) doubted_until_ = {};
 }
@@ -106,10 +122,6 @@ bool DestinationHealth::awaits_count(Instant now) const {
 bool DestinationHealth::goes_unwitnessed(Instant now) const {
   return unwitnessed_since_ && now - *unwitnessed_since_ >= kUntilOthersSuspect &&
          last_air_ - first_air_ >= kUntilWitnessed && now - last_air_ < kTrialLength;
-}
-
-bool DestinationHealth::rests(Instant now) const {
-  return !answers_.expected() && last_error_ && error_ == Error::kUnreachable && now - *last_error_ < kRest;
 }
 
 }  // namespace kestrel::uplink

@@ -1,5 +1,5 @@
-// Judges one destination of the air by its answers, and by what the kernel says of the packets for it. It
-// owns no socket or clock.
+// Judges one destination of the air by its answers, its witnesses and what the kernel says of the packets for
+// it. It owns no socket or clock.
 #pragma once
 
 #include <optional>
@@ -7,6 +7,7 @@
 #include "base/record/basics.h"
 #include "server/failover/probation.h"
 #include "server/uplink/relay_answers.h"
+#include "server/uplink/witness_doubt.h"
 
 namespace kestrel::uplink {
 
@@ -19,33 +20,42 @@ class DestinationHealth {
     kUnreachable,  ///< A router refuses, or ARP gives up, which takes it 3 s each time.
   };
 
+  DestinationHealth() = default;
+  /// One that `needs_evidence` carries only what its answers or its witnesses vouch for.
+  DestinationHealth(bool needs_evidence, std::optional<WitnessDoubt> witnesses)
+      : needs_evidence_(needs_evidence),
+        answers_(needs_evidence && !witnesses),
+        witnesses_(std::move(witnesses)) {}
+
   /// `rivals` is how many errors about other destinations may come before the next about this one.
   void failed(Error error, Instant now, std::int64_t rivals = 0);
+  /// Sends nothing for a while, so that a router may refuse another destination aloud.
+  void rest(Instant now);
   /// The kernel has taken packets, which may yet bounce.
   void accepted();
   /// Probes begin while errors about another destination use up the host's allowance, so one may be late.
   void await_turn(Instant now);
   /// Probes begin where only a router's ARP may be able to tell that they fail.
   void await_routers(Instant now);
-  /// Whether the witnesses behind it tell any server that they hear nothing.
-  void set_unwitnessed(bool unwitnessed, Instant now) {
-    unwitnessed_since_ = unwitnessed ? std::optional(unwitnessed_since_.value_or(now)) : std::nullopt;
-  }
-  /// As RelayAnswers::review.
-  void review(bool others_heard) { answers_.review(others_heard); }
+  /// Call every kProbeInterval, with what all the servers say together.
+  void review(const failover::Reach& all, Instant now);
   void sent_bytes(std::uint64_t bytes) { air_taken_ += bytes; }
-  void recall_answers() { answers_.recall(); }
-  void set_lossy_for_others(bool lossy) { answers_.set_lossy_for_others(lossy); }
+  void compare_with_others(bool lossy, bool repeating) { answers_.compare_with_others(lossy, repeating); }
   /// An answer outdates every ICMP error.
-  void answered(std::uint64_t repeated, Instant now);
+  void answered(wire::RelayAnswer answer, Instant now);
   /// An earlier probe has left this machine.
   void probe_left(Instant now);
   /// Call whenever the real air is sent, after failed() or accepted(). The counts are of datagrams.
   void carried_air(std::uint64_t taken, std::uint64_t refused, Instant now);
 
+  /// What its answers and its witnesses allow that it carries.
+  [[nodiscard]] ChannelSet channels() const { return answers_.channels() & witnessed_channels(); }
+  [[nodiscard]] bool is_witnessed() const { return witnesses_ && witnesses_->doubted().empty(); }
+  /// Nothing but an error can tell that it fails.
+  [[nodiscard]] bool is_unwatched() const { return !answers_.expected() && !witnesses_; }
   /// The latest packets are known or likely to be lost.
   [[nodiscard]] bool loses(Instant now) const {
-    return has_error(now) || goes_unanswered(now) || unwitnessed_since_ || awaits_count(now);
+    return has_error(now) || goes_unanswered(now) || channels().empty() || awaits_count(now);
   }
   /// That has lasted, or the kernel keeps refusing too much of the air.
   [[nodiscard]] bool failing(Instant now) const {
@@ -59,7 +69,7 @@ class DestinationHealth {
   /// Probes pass, and have for so long that a failure which all servers shared has ended for all of them.
   [[nodiscard]] bool proven(Instant now) const;
   /// Nothing is to be sent. A router repeats a refusal only after a pause in what it refuses.
-  [[nodiscard]] bool rests(Instant now) const;
+  [[nodiscard]] bool rests(Instant now) const { return now < rests_until_; }
   [[nodiscard]] bool has_error(Instant now) const {
     return last_error_ && now - *last_error_ <= current_for_;
   }
@@ -75,12 +85,17 @@ class DestinationHealth {
   };
 
   [[nodiscard]] bool has_lasted(Instant now) const { return has_error(now) && lasting_; }
-  [[nodiscard]] bool goes_unanswered(Instant now) const { return answers_.silent() || answers_.lossy(now); }
+  [[nodiscard]] bool goes_unanswered(Instant now) const {
+    return answers_.silent() || answers_.lossy(now) || answers_.channels().empty();
+  }
+  [[nodiscard]] ChannelSet witnessed_channels() const;
   /// This server has the air, and a suspect relay has yet to say how much of it came.
   [[nodiscard]] bool awaits_count(Instant now) const;
   void tally(std::uint64_t taken, std::uint64_t refused, Instant now);
 
+  bool needs_evidence_ = false;
   RelayAnswers answers_;
+  std::optional<WitnessDoubt> witnesses_;
   std::uint64_t air_taken_ = 0;
   Instant first_air_;  ///< Since the last pause.
   Instant last_air_;
@@ -91,6 +106,7 @@ class DestinationHealth {
   Duration current_for_{};
   bool lasting_ = false;
   Instant doubted_until_;
+  Instant rests_until_;
   Tally tally_;
   Instant choked_until_;
   std::optional<Instant> probe_passed_;
@@ -99,6 +115,8 @@ class DestinationHealth {
   failover::Probation probation_;
 };
 
+/// A shorter run of errors is only loss.
+inline constexpr Duration kLastingFailure = std::chrono::milliseconds(250);
 /// Destinations are reviewed this often. A standby then tries those that answer, and those at which it or
 /// the broadcaster fails.
 inline constexpr Duration kProbeInterval = std::chrono::milliseconds(100);

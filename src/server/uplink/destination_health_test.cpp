@@ -32,7 +32,11 @@ class OneDestination : public testing::Test {
     }
     return now - began;
   }
+  void witnesses_say(ChannelSet read, ChannelSet unread, int reviews = 1) {
+    for (; reviews > 0; --reviews) health.review({.reports = {{"east", read, unread}, {"west", kBoth}}}, now);
+  }
 
+  static constexpr ChannelSet kBoth = ChannelSet::first(2);
   Instant now{1h};
   DestinationHealth health;
 };
@@ -87,15 +91,15 @@ TEST_F(OneDestination, KeepsFailingThoughARouterRepeatsItsRefusalOnlyAfterAPause
 }
 
 TEST_F(OneDestination, ThatHasAnsweredFailsUntilItAnswersAgain) {
-  health.answered(0, now);
+  health.answered({}, now);
   health.failed(kBounced, now);
   for (int step = 0; step < 300; ++step) {
-    health.review(false);
+    health.review({}, now);
     health.probe_left(now += kProbeInterval);
     ASSERT_TRUE(health.loses(now) && !health.proven(now));
   }
   health.failed(kUnreachable, now);
-  health.answered(0, now);
+  health.answered({}, now);
   EXPECT_FALSE(health.loses(now));
 }
 
@@ -129,15 +133,39 @@ TEST_F(OneDestination, NeedsEverLongerProofWhereProbesPassAndTheAirDoesNot) {
 }
 
 TEST_F(OneDestination, ThatNoWitnessHearsLosesAtOnceAndFailsOnceTheStandbysKnow) {
+  health = DestinationHealth(true, WitnessDoubt("east"));
+  witnesses_say(kBoth, {});
   refuse_some_for(5s, 0);
-  health.set_unwitnessed(true, now);
+  witnesses_say({}, kBoth);
   refuse_some_for(kUntilOthersSuspect / 2, 0);
   EXPECT_TRUE(health.loses(now) && !health.failing(now));
-  health.set_unwitnessed(true, now);
+  witnesses_say({}, kBoth);
   refuse_some_for(kUntilOthersSuspect / 2, 0);
   EXPECT_TRUE(health.failing(now));
-  health.set_unwitnessed(false, now);
+  witnesses_say(kBoth, {});
   EXPECT_FALSE(health.loses(now) || health.failing(now));
+}
+
+TEST_F(OneDestination, IsClearedOfADoubtOnlyByAWitnessThatReadsThatChannel) {
+  health = DestinationHealth(false, WitnessDoubt("east"));
+  witnesses_say({}, {}, 1000);
+  EXPECT_TRUE(health.loses(now));
+  witnesses_say(ChannelSet::only(0), ChannelSet::only(1));
+  witnesses_say(ChannelSet::only(0), {}, 1000);
+  EXPECT_EQ(health.channels() & kBoth, ChannelSet::only(0));
+  witnesses_say({}, {}, 1000);
+  EXPECT_TRUE(health.loses(now));
+  witnesses_say(kBoth, {});
+  EXPECT_TRUE(health.channels().covers(kBoth));
+}
+
+TEST_F(OneDestination, ThatGivesNoAnswersCarriesOnlyWhatAWitnessHasLatelyRead) {
+  health = DestinationHealth(true, WitnessDoubt("east"));
+  witnesses_say(kBoth, {});
+  witnesses_say({}, {}, 20);
+  EXPECT_EQ(health.channels(), kBoth);
+  witnesses_say({}, {}, 20);
+  EXPECT_TRUE(health.loses(now));
 }
 
 TEST_F(OneDestination, NeedsNoLongerProofAfterARelayHasRestartedOften) {

@@ -1,118 +1,133 @@
 #include "server/uplink/destinations.h"
 
-#include <fmt/format.h>
+#include <pthread.h>
 
 #include "base/os/carrier.h"
+#include "base/os/waits.h"
+#include "base/record/keys_channel.h"
 #include "format/wire/packet.h"
-#include "format/wire/relay_answer.h"
 
 namespace kestrel::uplink {
 namespace {
 
-std::pair<DestinationHealth::Error, std::string> explain_bounce(int code) {
-  using enum DestinationHealth::Error;
-  if (code == ECONNREFUSED) return {kBounced, "nothing listens on that port, or a firewall rejects it"};
-  if (code != EHOSTUNREACH) return {kUnreachable, std::generic_category().message(code)};
-  return {kUnreachable,
-          "the host is unreachable, as when no ARP reply comes. Over a one-way link, add a permanent "
-          "neighbour with `ip neighbour`"};
+/// Heartbeats tell of a rest for this long. The others' rests thus end after the next refusal has come.
+constexpr Duration kRestIsNews = std::chrono::milliseconds(600);
+
+bool names(std::span<const std::string> addresses, const Destination& destination) {
+  return std::ranges::count(addresses, destination.address) > 0;
 }
 
 }  // namespace
 
-Destinations::Destinations(const settings::AirConfig& air, std::span<const std::string> answered, Warn warn)
-    : warn_(std::move(warn)), relays_(air.destinations.size()) {
-  for (const config::HostPort& relay : air.destinations) add(relay.to_string(), true, air);
-  if (air.multicast) add(air.multicast->address.to_string(), air.terminals_on_group, air);
-  for (Destination& destination : destinations_) {
-    turns_.emplace_back(destination);
-    if (std::ranges::count(answered, destination.address) > 0) destination.health.recall_answers();
-  }
-}
-
-void Destinations::add(const std::string& address, bool serves_terminals, const settings::AirConfig& air) {
-  const os::UdpAddress parsed = os::UdpAddress::parse(address);
-  const os::SenderSettings settings{
-      .destinations = {parsed},
-      .interface = air.multicast && parsed.is_multicast() ? air.multicast->interface : "",
-      .hops = air.ttl,
-      .dscp = air.dscp,
-      .is_report = wire::is_for_second_port,
-      .channel_of = wire::channel_of,
-      .channel_step = air.line_of(kRestChannel).channel_step};
-  destinations_.push_back({address, serves_terminals, parsed, settings.interface, os::UdpSender(settings)});
-}
+Destinations::Destinations(std::vector<Destination> destinations, Warn warn)
+    : warn_(std::move(warn)),
+      destinations_(std::move(destinations)),
+      turns_(destinations_.begin(), destinations_.end()),
+      unplugged_(destinations_.size()),
+      carrier_thread_([this](const std::stop_token& stop) { watch_carriers(stop); }) {}
 
 const Destinations::Turns& Destinations::in_turn() {
-  std::ranges::sort(std::span(turns_).first(relays_), {},
-                    [](const Destination& each) { return each.last_bounce; });
+  std::ranges::sort(turns_, {}, [](const Destination& each) {
+    return std::tuple(!each.serves_terminals, each.last_bounce, &each);
+  });
   return turns_;
 }
 
 void Destinations::send_to(Destination& destination, std::span<const Bytes> datagrams, Instant now) {
-  if (destination.health.rests(now)) return;
-  const os::SenderCounters& counters = destination.sender.counters();
-  if (!destination.unplugged.empty()) {
-    destination.cause = destination.unplugged + " has no carrier";
-    destination.health.failed(DestinationHealth::Error::kRefused, now);
-    warn_(fmt::format("cannot reach {}: {}", destination.address, destination.cause));
-  } else if (destination.sender.send(datagrams)) {
-    destination.health.accepted();
-  } else {
-    destination.cause = std::generic_category().message(counters.last_code);
-    destination.health.failed(DestinationHealth::Error::kRefused, now);
-    warn_(counters.last_error);
+  const std::optional<DestinationHealth::Error> error = destination.send(datagrams, now, warn_);
+  if (!error) return;
+  if (error == DestinationHealth::Error::kUnreachable)
+    rest_with(destination, !destination.health.failing(now), now);
+  const auto is_unicast = [](const Destination& each) { return !each.parsed.is_multicast(); };
+  const auto is_rival = [&](const Destination& other) {
+    return &other != &destination && other.health.loses(now);
+  };
+  // One more is allowed for, which may be a relay whose turn has yet to come.
+  const bool has_rivals = std::ranges::count_if(destinations_, is_unicast) > 1;
+  destination.health.failed(*error, now, has_rivals ? std::ranges::count_if(destinations_, is_rival) + 1 : 0);
+  destination.last_bounce = now;
+}
+
+void Destinations::rest_with(Destination& refused, bool is_news, Instant now) {
+  bool any_rests = false;
+  for (Destination& each : destinations_) {
+    if (each.parsed.is_multicast() || !each.health.is_unwatched()) continue;
+    // One whose turn came first would have drawn this error, if it still failed.
+    const bool had_no_turn = each.health.bounces(now) && each.last_bounce >= refused.last_bounce;
+    if (&each != &refused && !is_news && !had_no_turn) continue;
+    if (&each != &refused && !each.health.has_error(now))
+      each.cause = "it may share the way to " + refused.address + ", which has just failed";
+    each.health.failed(DestinationHealth::Error::kUnreachable, now);
+    each.last_rested = now;
+    any_rests = true;
   }
-  if (const int code = destination.sender.take_bounce(); code != 0) {
-    auto [error, cause] = explain_bounce(code);
-    // One more is allowed for, which may be a relay whose turn has yet to come.
-    const auto is_rival = [&](const Destination& other) {
-      return &other != &destination && other.health.loses(now);
-    };
-    destination.health.failed(error, now,
-                              relays_ > 1 ? std::ranges::count_if(destinations_, is_rival) + 1 : 0);
-    destination.last_bounce = now;
-    destination.cause = std::move(cause);
-    warn_(fmt::format("cannot reach {}: {}", destination.address, destination.cause));
+  for (Destination& each : destinations_) {
+    if (!any_rests || (&each != &refused && !each.health.answers().silent())) continue;
+    each.health.rest(now);
+    each.last_rested = now;
   }
 }
 
-void Destinations::for_each_served(Instant now, const std::function<void(Destination&)>& send) {
+void Destinations::for_each_served(ChannelIndex channel, Instant now,
+                                   const std::function<void(Destination&)>& send) {
   bool towards_terminals = false;
   for (Destination& destination : in_turn()) {
     if (!destination.serves_terminals && !towards_terminals) continue;
     send(destination);
-    towards_terminals = towards_terminals || !destination.health.loses(now);
+    const bool is_left_out = (ChannelSet::every() - destination.health.channels()).has(channel);
+    towards_terminals = towards_terminals || (!is_left_out && !destination.health.loses(now));
   }
 }
 
 void Destinations::send(std::span<const Bytes> datagrams, Instant now) {
-  std::uint64_t bytes = 0;
-  for (const Bytes& datagram : datagrams) bytes += datagram.size();
-  for_each_served(now, [&](Destination& destination) {
-    const os::SenderCounters& counters = destination.sender.counters();
-    const std::uint64_t failed_before = counters.failed;
-    send_to(destination, datagrams, now);
-    const std::uint64_t refused = counters.failed - failed_before;
-    if (refused == 0) destination.health.sent_bytes(bytes);
-    destination.health.carried_air(datagrams.size() - refused, refused, now);
-  });
+  const auto channel_of = [](ByteView datagram) { return wire::channel_of(datagram).value_or(kKeysChannel); };
+  while (!datagrams.empty()) {
+    const ChannelIndex channel = channel_of(datagrams.front());
+    const std::span<const Bytes> run(datagrams.begin(), std::ranges::find_if(datagrams, [&](ByteView next) {
+                                       return channel_of(next) != channel;
+                                     }));
+    for_each_served(channel, now, [&](Destination& destination) {
+      const std::uint64_t failed_before = destination.sender.counters().failed;
+      send_to(destination, run, now);
+      destination.count_air(channel, run, destination.sender.counters().failed - failed_before, now);
+    });
+    datagrams = datagrams.subspan(run.size());
+  }
 }
 
 void Destinations::send_probe(const Bytes& probe, Instant now) {
-  for_each_served(now, [&](Destination& destination) { send_to(destination, {&probe, 1}, now); });
+  for_each_served(kKeysChannel, now, [&](Destination& destination) {
+    send_to(destination, {&probe, 1}, now);
+  });
 }
 
-void Destinations::take_answers(std::span<const std::string> answering, std::span<const std::string> lossy,
-                                std::span<const std::string> unwitnessed, Instant now) {
+void Destinations::review(const failover::Reach& all, Instant now) {
+  // Another server may know any of these relays by another address.
+  const bool stranger_is_lossy = std::ranges::any_of(all.lossy, [&](const std::string& address) {
+    return std::ranges::count(destinations_, address, &Destination::address) == 0;
+  });
   for (Destination& destination : destinations_) {
+    DestinationHealth& health = destination.health;
+    const bool was_silent = health.answers().silent();
+    health.compare_with_others(stranger_is_lossy || names(all.lossy, destination),
+                               names(all.repeating, destination));
+    health.review(all, now);
     if (destination.parsed.is_multicast()) continue;
-    destination.health.set_unwitnessed(std::ranges::count(unwitnessed, destination.address) > 0, now);
-    destination.health.set_lossy_for_others(std::ranges::count(lossy, destination.address) > 0);
-    destination.health.review(std::ranges::count(answering, destination.address) > 0);
-    if (const auto repeated = wire::read_relay_answer(destination.sender.take_reply()))
-      destination.health.answered(*repeated, now);
+    if (const auto answer = wire::read_relay_answer(destination.sender.take_reply()))
+      health.answered(*answer, now);
+    if (names(all.resting, destination)) {
+      if (!health.has_error(now)) destination.cause = "a router refuses another server on this host";
+      health.failed(DestinationHealth::Error::kUnreachable, now);
+      health.rest(now);
+    }
+    // What went to this relay may have spoilt the others' rest.
+    const auto rests = [&](const Destination& each) { return each.health.rests(now); };
+    if (!was_silent && health.answers().silent() && std::ranges::any_of(destinations_, rests))
+      rest_with(destination, true, now);
   }
+  const std::scoped_lock lock(mutex_);
+  for (std::size_t index = 0; index < unplugged_.size(); ++index)
+    destinations_[index].unplugged = unplugged_[index];
 }
 
 void Destinations::probe(const failover::Reach& broadcaster, Instant now) {
@@ -132,27 +147,26 @@ void Destinations::probe(const failover::Reach& broadcaster, Instant now) {
   }
 }
 
-std::vector<std::string> Destinations::find_unplugged() const {
-  std::vector<std::string> interfaces;
+void Destinations::watch_carriers(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "kestrel-carrier");
+  do {
+    std::vector<std::string> unplugged;
+    for (const Destination& destination : destinations_)
+      unplugged.push_back(os::unplugged_interface(destination.parsed, destination.interface));
+    const std::scoped_lock lock(mutex_);
+    unplugged_.swap(unplugged);
+  } while (!os::stopped_during(2 * kProbeInterval, stop));
+}
+
+ChannelSet Destinations::carried_by_all(Instant now) const {
+  ChannelSet channels = ChannelSet::every();
   for (const Destination& destination : destinations_)
-    interfaces.push_back(os::unplugged_interface(destination.parsed, destination.interface));
-  return interfaces;
-}
-
-void Destinations::set_unplugged(std::span<const std::string> interfaces) {
-  for (std::size_t index = 0; index < interfaces.size(); ++index)
-    destinations_[index].unplugged = interfaces[index];
-}
-
-std::string Destinations::Destination::explain(Instant now) const {
-  if (health.has_error(now)) return cause;
-  if (health.answers().silent()) return "the relay does not answer";
-  if (health.goes_unwitnessed(now)) return "no witness behind it hears anything";
-  return health.answers().lossy(now) ? "the relay repeats under half of what is sent to it" : cause;
+    channels = destination.health.seems_down(now) ? ChannelSet() : channels & destination.carried(now);
+  return channels;
 }
 
 DestinationsStatus Destinations::status(Instant now) const {
-  DestinationsStatus status{.reach = {.stranded = true},
+  DestinationsStatus status{.reach = {.stranded = true, .unserved = ChannelSet::every()},
                             .group_withheld = !destinations_.back().serves_terminals};
   for (const Destination& destination : destinations_) {
     status.failed_sends += destination.sender.counters().failed;
@@ -164,7 +178,11 @@ DestinationsStatus Destinations::status(Instant now) const {
       if (destination.serves_terminals) status.group_withheld = false;
     }
     if (destination.serves_terminals && !destination.health.seems_down(now)) status.reach.stranded = false;
-    if (destination.health.answers().ever()) status.reach.answering.push_back(destination.address);
+    if (destination.serves_terminals)
+      status.reach.unserved = status.reach.unserved - destination.carried(now);
+    if (destination.health.answers().repeats_air()) status.reach.repeating.push_back(destination.address);
+    if (destination.health.is_witnessed()) status.reach.witnessed.push_back(destination.address);
+    if (now - destination.last_rested < kRestIsNews) status.reach.resting.push_back(destination.address);
     if (destination.health.answers().was_lossy(now)) status.reach.lossy.push_back(destination.address);
     if (destination.health.proven(now)) status.reach.proven.push_back(destination.address);
   }

@@ -9,23 +9,30 @@ namespace {
 constexpr Duration kComparedSpan = std::chrono::seconds(2);
 /// While the loss lasts, whoever has the air finds it again well within this.
 constexpr Duration kSuspectFor = std::chrono::seconds(15);
+/// Between two packets of the slowest channel.
+constexpr Duration kLongestLull = std::chrono::milliseconds(600);
 constexpr Duration kSteadyAnswers = std::chrono::milliseconds(500);
 constexpr int kMostUnansweredInProof = 3;
 
 }  // namespace
 
-void RelayAnswers::answered(std::uint64_t repeated, std::uint64_t sent, Instant now) {
-  ever_ = expected_ = true;
+void RelayAnswers::answered(wire::RelayAnswer answer, std::uint64_t sent, Instant now) {
+  const std::uint64_t repeated = answer.repeated;
+  ever_ = true;
+  channels_ = answer.channels;
   if (silent()) compared_.reset();
-  if (std::exchange(unanswered_, 0) > kMostUnansweredInProof || !steady_since_) steady_since_ = now;
+  if (std::exchange(unanswered_, 0) > kMostUnansweredInProof || !steady_since_ || channels_.empty())
+    steady_since_ = now;
   const bool sends = std::exchange(last_sent_, sent) != sent;
+  if (sends) last_sending_ = now;
+  if (!sends && now - last_sending_ < kLongestLull) return;
   if (compared_ && sends && repeated >= compared_->repeated) {
     if (now - compared_->time < kComparedSpan) return;
     const bool lost_most = 2 * (repeated - compared_->repeated) < sent - compared_->sent;
     if (!was_lossy(now)) lossy_from_ = now + kUntilOthersSuspect;
     lossy_until_ = lost_most ? now + 3 * kComparedSpan / 2 : Instant();
     suspect_until_ = lost_most ? now + kSuspectFor : Instant();
-    repeats_air_ = !lost_most;
+    trusted_ = repeats_air_ = !lost_most;
   }
   repeats_air_ = repeats_air_ && sends;
   compared_ = {repeated, sent, now};
@@ -34,7 +41,7 @@ void RelayAnswers::answered(std::uint64_t repeated, std::uint64_t sent, Instant 
 void RelayAnswers::carried_air(Instant now) {
   // The standbys have then heard of it by the time that the relay counts as silent.
   if (unanswered_ > kMostUnansweredInProof) suspect_until_ = now + kSuspectFor;
-  if (silent()) repeats_air_ = false;
+  if (silent()) trusted_ = repeats_air_ = false;
 }
 
 bool RelayAnswers::steady(Instant now) const {

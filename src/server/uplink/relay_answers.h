@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/record/basics.h"
+#include "format/wire/relay_answer.h"
 
 namespace kestrel::uplink {
 
@@ -12,32 +13,39 @@ inline constexpr Duration kUntilOthersSuspect = std::chrono::milliseconds(800);
 
 class RelayAnswers {
  public:
+  /// If answers are `demanded`, nothing else watches the destination. It is then suspect from the start.
+  explicit RelayAnswers(bool demanded = false) : demanded_(demanded) {}
+
   /// Call at each review. Silence is counted in reviews, so that a pause of this server is none.
-  /// `others_heard` says that the destination has answered another server.
-  void review(bool others_heard) {
-    expected_ = ever_ || others_heard;
-    unanswered_ = expected_ ? std::min(unanswered_ + 1, kMostUnanswered) : 0;
+  void review() {
+    unanswered_ = expected() ? std::min(unanswered_ + 1, kMostUnanswered) : 0;
     if (silent()) steady_since_.reset();
   }
-  /// The relay has `repeated` so many bytes, and this server has `sent` it so many of the air.
-  void answered(std::uint64_t repeated, std::uint64_t sent, Instant now);
+  /// This server has `sent` it so many bytes of the channels that it repeats.
+  void answered(wire::RelayAnswer answer, std::uint64_t sent, Instant now);
   /// Call whenever the air is sent. A relay that gets none of it does not answer at all.
   void carried_air(Instant now);
-  /// It answered before this server last started.
-  void recall() { ever_ = true; }
 
   [[nodiscard]] bool ever() const { return ever_; }
-  [[nodiscard]] bool expected() const { return expected_; }
+  [[nodiscard]] bool expected() const { return demanded_ || ever_; }
+  /// As its last answer named them.
+  [[nodiscard]] ChannelSet channels() const { return channels_; }
   [[nodiscard]] bool silent() const { return unanswered_ == kMostUnanswered; }
   /// It has lately repeated under half of what was sent.
   [[nodiscard]] bool lossy(Instant now) const { return now >= lossy_from_ && now < lossy_until_; }
   /// It lost most or all of this server's air, so recently that another may have taken the air because of it.
   [[nodiscard]] bool was_lossy(Instant now) const { return now < suspect_until_; }
-  void set_lossy_for_others(bool lossy) { lossy_for_others_ = lossy; }
-  /// It was lossy for some server, and has yet to repeat this one's air. Probes pass where the air may not.
-  [[nodiscard]] bool suspect(Instant now) const {
-    return (lossy_for_others_ || was_lossy(now)) && !repeats_air_;
+  /// Takes what the other servers say that it does with their air.
+  void compare_with_others(bool lossy, bool repeating) {
+    lossy_for_others_ = lossy;
+    trusted_ = !lossy && (trusted_ || repeating);
   }
+  /// It was lossy for some server, or has repeated nobody's air since it was. It has yet to repeat this
+  /// one's, and probes pass where the air may not.
+  [[nodiscard]] bool suspect(Instant now) const {
+    return expected() && (lossy_for_others_ || was_lossy(now) || (demanded_ && !trusted_)) && !repeats_air_;
+  }
+  [[nodiscard]] bool repeats_air() const { return repeats_air_ && !silent(); }
   /// It answers, and has for so long that a broadcaster which can reach it knows that too.
   [[nodiscard]] bool steady(Instant now) const;
 
@@ -50,16 +58,19 @@ class RelayAnswers {
     Instant time;
   };
 
+  bool demanded_;
   bool ever_ = false;
-  bool expected_ = false;
+  ChannelSet channels_ = ChannelSet::every();
   int unanswered_ = 0;
   std::optional<Instant> steady_since_;
   std::optional<Counts> compared_;
   std::uint64_t last_sent_ = 0;
+  Instant last_sending_;
   Instant lossy_from_;
   Instant lossy_until_;
   Instant suspect_until_;
   bool lossy_for_others_ = false;
+  bool trusted_ = false;
   bool repeats_air_ = false;
 };
 

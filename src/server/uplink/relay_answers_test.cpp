@@ -12,12 +12,12 @@ class ARelay : public testing::Test {
   /// Of the ten packets that are sent between two reviews.
   void repeat_for(Duration span, unsigned packets) {
     for (const Instant end = now + span; now < end;) {
-      answers.review(false);
-      answers.answered(repeated += packets, sent += 10, now += 100ms);
+      answers.review();
+      answers.answered({repeated += packets}, sent += 10, now += 100ms);
     }
   }
-  void hear_nothing_for(Duration span, bool others_heard = false) {
-    for (const Instant end = now + span; now < end; now += 100ms, sent += 10) answers.review(others_heard);
+  void hear_nothing_for(Duration span) {
+    for (const Instant end = now + span; now < end; now += 100ms, sent += 10) answers.review();
   }
 
   Instant now{1h};
@@ -26,10 +26,11 @@ class ARelay : public testing::Test {
   RelayAnswers answers;
 };
 
-TEST_F(ARelay, ThatNoServerHasHeardIsNotSilent) {
+TEST_F(ARelay, ThatHasNeverAnsweredIsSilentIfAnswersAreDemanded) {
   hear_nothing_for(60s);
   EXPECT_FALSE(answers.silent());
-  hear_nothing_for(2s, true);
+  answers = RelayAnswers(true);
+  hear_nothing_for(2s);
   EXPECT_TRUE(answers.silent());
 }
 
@@ -55,10 +56,36 @@ TEST_F(ARelay, IsLossyWithoutABreakWhileItRepeatsUnderHalf) {
 }
 
 TEST_F(ARelay, ThatLostAnothersAirIsSuspectUntilItRepeatsThisOnes) {
-  answers.set_lossy_for_others(true);
+  repeat_for(100ms, 3);
+  answers.compare_with_others(true, false);
   for (int step = 0; step < 60; ++step, repeat_for(100ms, 3)) ASSERT_TRUE(answers.suspect(now));
   repeat_for(4s, 10);
   EXPECT_FALSE(answers.suspect(now));
+}
+
+TEST_F(ARelay, IsSuspectFromTheStartUntilItRepeatsSomeServersAir) {
+  answers = RelayAnswers(true);
+  RelayAnswers standbys(true);
+  repeat_for(1s, 10);
+  EXPECT_TRUE(answers.suspect(now) && standbys.suspect(now));
+  repeat_for(2s, 10);
+  standbys.compare_with_others(false, answers.repeats_air());
+  EXPECT_FALSE(answers.suspect(now) || standbys.suspect(now));
+}
+
+TEST_F(ARelay, StaysSuspectHoweverLongAgoItWasLossy) {
+  answers = RelayAnswers(true);
+  repeat_for(3s, 10);
+  repeat_for(5s, 3);
+  EXPECT_TRUE(answers.suspect(now + 1h));
+}
+
+TEST_F(ARelay, IsCountedThoughItsChannelIsOftenIdle) {
+  for (int step = 0; step < 30; ++step) {
+    sent += step % 3 == 0 ? 10 : 0;
+    answers.answered({sent}, sent, now += 100ms);
+  }
+  EXPECT_TRUE(answers.repeats_air());
 }
 
 TEST_F(ARelay, IsNamedToTheStandbysBeforeItFails) {

@@ -5,10 +5,53 @@
 #include "base/os/clock.h"
 #include "base/os/waits.h"
 #include "server/settings/key_files.h"
-#include "server/uplink/answering_relays.h"
 #include "server/uplink/popularity.h"
 
 namespace kestrel::uplink {
+namespace {
+
+std::vector<Destination> destinations_of(const settings::ServerConfig& config) {
+  const settings::AirConfig& air = config.air;
+  const os::SenderSettings sending{.interface = air.multicast ? air.multicast->interface : "",
+                                   .hops = air.ttl,
+                                   .dscp = air.dscp,
+                                   .channel_step = air.line_of(kRestChannel).channel_step};
+  std::vector<Destination> destinations;
+  for (const config::HostPort& address : air.destinations) {
+    const bool has_monitors =
+        address == air.monitor.address || (!air.multicast && air.destinations.size() == 1);
+    const bool needs_evidence = !has_monitors && std::ranges::count(air.unwatched, address) == 0;
+    std::optional<WitnessDoubt> witnesses;
+    if (std::ranges::count(config.witnesses, std::optional(address), &settings::Witness::behind) > 0)
+      witnesses.emplace(address.to_string());
+    destinations.emplace_back(address.to_string(), sending, DestinationHealth(needs_evidence, witnesses));
+  }
+  if (air.multicast)
+    destinations.emplace_back(air.multicast->address.to_string(), sending).serves_terminals =
+        air.terminals_on_group;
+  return destinations;
+}
+
+/// As Destinations::review takes it.
+failover::Reach pooled_reach(const settings::ServerConfig& config, std::span<const peers::Heartbeat> others,
+                             std::vector<failover::WitnessReport> told_here) {
+  const auto append = [](auto& all, const auto& more) { all.insert(all.end(), more.begin(), more.end()); };
+  failover::Reach all{.reports = std::move(told_here)};
+  for (const peers::Heartbeat& peer : others) {
+    append(all.repeating, peer.reach.repeating);
+    append(all.lossy, peer.reach.lossy);
+    append(all.witnessed, peer.reach.witnessed);
+    append(all.reports, peer.reach.reports);
+    if (peer.reach.resting.empty()) continue;
+    for (const settings::ServerAddress& server : config.current_servers()) {
+      if (server.name == peer.name && server.host == config.self().host)
+        append(all.resting, peer.reach.resting);
+    }
+  }
+  return all;
+}
+
+}  // namespace
 
 AirSetup read_air_setup(const settings::ServerConfig& config) {
   AirSetup setup{settings::read_best_signing_key(config), config.air.settings};
@@ -19,14 +62,14 @@ AirSetup read_air_setup(const settings::ServerConfig& config) {
 
 SendingThread::SendingThread(const settings::ServerConfig& config, Transmitter& transmitter,
                              UplinkWatch& uplinks, const peers::Peers& peers, peers::FoldedLog& warnings,
-                             Unwitnessed unwitnessed)
-    : transmitter_(transmitter),
+                             AskWitnesses ask_witnesses)
+    : config_(config),
+      transmitter_(transmitter),
       uplinks_(uplinks),
       peers_(peers),
-      unwitnessed_(std::move(unwitnessed)),
-      destinations_(config.air, read_answering_relays(config),
+      ask_witnesses_(std::move(ask_witnesses)),
+      destinations_(destinations_of(config),
                     [&warnings](const std::string& warning) { warnings.warn(warning); }),
-      carrier_thread_([this](const std::stop_token& stop) { watch_carriers(stop); }),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 void SendingThread::run(const std::stop_token& stop) {
@@ -56,36 +99,26 @@ void SendingThread::run(const std::stop_token& stop) {
   }
 }
 
-void SendingThread::watch_carriers(const std::stop_token& stop) {
-  pthread_setname_np(pthread_self(), "kestrel-carrier");
-  while (!os::stopped_during(2 * kProbeInterval, stop)) {
-    std::vector<std::string> unplugged = destinations_.find_unplugged();
-    const std::scoped_lock lock(mutex_);
-    unplugged_.swap(unplugged);
-  }
-}
-
 void SendingThread::review(bool sending, Instant now) {
   const auto live = peers_.live(now);
-  std::vector<std::string> answering;
-  std::vector<std::string> lossy;
-  const std::vector<std::string> told_here = unwitnessed_();
-  std::vector<std::string> unwitnessed = told_here;
-  for (const peers::Heartbeat& peer : live) {
-    std::ranges::copy(peer.reach.answering, std::back_inserter(answering));
-    std::ranges::copy(peer.reach.lossy, std::back_inserter(lossy));
-    std::ranges::copy(peer.reach.unwitnessed, std::back_inserter(unwitnessed));
-  }
-  destinations_.take_answers(answering, lossy, unwitnessed, now);
+  std::vector<failover::WitnessReport> told_here = ask_witnesses_();
+  const failover::Reach all = pooled_reach(config_, live, told_here);
+  destinations_.review(all, now);
+  whole_feed_.review(all);
   if (!sending) {
     const auto broadcaster = std::ranges::find(live, true, &peers::Heartbeat::broadcasting);
     destinations_.probe(broadcaster != live.end() ? broadcaster->reach : failover::Reach(), now);
   }
   DestinationsStatus status = destinations_.status(now);
-  status.reach.unwitnessed = told_here;  // Hearsay that was passed on would never end.
+  status.reach.reports = std::move(told_here);
+  if (whole_feed_.doubted().empty()) {
+    status.reach.witnessed.emplace_back();
+  } else if (!config_.witnesses.empty()) {
+    status.reach.objection =
+        whole_feed_.has_complaint() ? "a witness ignores the air" : "no witness has read the air yet";
+  }
   const std::scoped_lock lock(mutex_);
   status_ = std::move(status);
-  destinations_.set_unplugged(unplugged_);
 }
 
 DestinationsStatus SendingThread::status() const {

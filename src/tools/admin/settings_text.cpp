@@ -58,6 +58,9 @@ ttl = 1
 # destinations = ["192.0.2.7:7701"]
 # With those, say so if terminals hear the group too. Publishing then goes on while no relay can be reached.
 # terminals_on_group = true
+# A destination needs a relay that answers, or a witness behind it. Those listed here need neither,
+# and writes are acknowledged even if the way to them silently drops everything.
+# unwatched = ["192.0.2.7:7701"]
 # Where servers listen, to prove that the air is heard. By default, the group.
 # monitor = {{ address = {0}, interface = {1} }})";
 

@@ -40,9 +40,8 @@ ChannelSet chosen_channels(const std::vector<std::string>& wanted,
 }
 
 ChannelSockets::ChannelSockets(os::ListenSettings line, std::uint32_t step, ChannelSet channels)
-    : line_(std::move(line)), step_(step), finds_channels_(channels == ChannelSet::every()) {
-  for (const ChannelIndex channel : finds_channels_ ? ChannelSet::only(kRestChannel) : channels)
-    join(channel);
+    : line_(std::move(line)), step_(step) {
+  for (const ChannelIndex channel : channels) join(channel);
   join(kKeysChannel);
   if (const auto& warning = first().buffer_warning()) spdlog::warn("{}", *warning);
 }
@@ -58,16 +57,11 @@ void ChannelSockets::join(ChannelIndex channel) {
 }
 
 void ChannelSockets::drain(const os::UdpReceiver::Handler& handler) {
-  ChannelSet heard;
   for (auto& joined : receivers_) {
     joined.second.drain([&, channel = joined.first](ByteView datagram, Instant arrival) {
-      const bool is_own = wire::channel_of(datagram) == channel;
-      if (is_own && channel < kMaxChannels) heard.add(channel);
-      if (is_own || channel == kRestChannel) handler(datagram, arrival);
+      if (wire::channel_of(datagram) == channel || channel == kRestChannel) handler(datagram, arrival);
     });
   }
-  const auto next = static_cast<ChannelIndex>(receivers_.size() - receivers_.count(kKeysChannel));
-  if (finds_channels_ && next < kMaxChannels && heard.has(next - 1)) join(next);
 }
 
 os::SocketCounters ChannelSockets::counters() const {

@@ -17,11 +17,9 @@ ChannelSet chosen_channels(const std::vector<std::string>& wanted,
 
 class ChannelSockets {
  public:
-  /// `line` is channel 0's. Asked for every channel, it joins each one's group once it has heard the one
-  /// before, and so finds how many the feed has. It always joins the group of shared keys. Throws InputError.
+  /// `line` is channel 0's. It always joins the group of shared keys. Throws InputError.
   ChannelSockets(os::ListenSettings line, std::uint32_t step, ChannelSet channels);
 
-  void join(ChannelIndex channel);
   void wait(Duration timeout) const { os::wait_for_any(descriptors_, timeout); }
   /// A further channel's group gives that channel alone, since the group may be another feed's.
   void drain(const os::UdpReceiver::Handler& handler);
@@ -30,9 +28,10 @@ class ChannelSockets {
   [[nodiscard]] os::SocketCounters counters() const;
 
  private:
+  void join(ChannelIndex channel);
+
   os::ListenSettings line_;
   std::uint32_t step_;
-  bool finds_channels_;
   std::map<ChannelIndex, os::LineReceiver> receivers_;  ///< On unicast, channel 0's carries them all.
   std::vector<int> descriptors_;
 };

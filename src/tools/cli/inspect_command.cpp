@@ -91,7 +91,6 @@ struct InspectOptions {
     const inspect::AirSource source{config.feed, config.root_key};
     Surveys surveys;
     for (const ChannelIndex channel : chosen) {
-      receiver.join(channel);
       surveys.emplace(channel, std::make_unique<inspect::CurrentReader>(source, channel, config.read_seat()));
     }
     std::optional<inspect::RecordingWriter> recording;

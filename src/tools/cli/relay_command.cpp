@@ -4,12 +4,10 @@
 #include "base/config/address.h"
 #include "base/os/clock.h"
 #include "base/os/stop_signal.h"
-#include "base/os/udp_sender.h"
 #include "base/record/text.h"
-#include "format/wire/packet.h"
-#include "format/wire/relay_answer.h"
 #include "tools/cli/channel_sockets.h"
 #include "tools/cli/subcommand.h"
+#include "tools/relay/relay_outputs.h"
 #include "tools/relay/relay_queue.h"
 
 namespace kestrel::cli {
@@ -22,7 +20,7 @@ constexpr Duration kGathering = 2ms;
 constexpr Duration kReportInterval = 10s;
 
 std::string describe_losses(const ChannelSockets& receiver, const relay::RelayQueue& queue,
-                            const os::UdpSender& sender) {
+                            const relay::RelayOutputs& outputs) {
   const os::SocketCounters socket = receiver.counters();
   std::string text;
   const auto add = [&](std::uint64_t count, std::string_view cause) {
@@ -32,17 +30,15 @@ std::string describe_losses(const ChannelSockets& receiver, const relay::RelayQu
   add(queue.counters().late + socket.untimed, "too old to repeat");
   add(queue.counters().damaged, "damaged");
   add(socket.kernel_drops, "dropped by the kernel");
-  add(sender.counters().failed, "not sent (" + sender.counters().last_error + ")");
+  add(outputs.failed_sends(), "not sent");
   return text;
 }
 
-void repeat_until_stopped(ChannelSockets& receiver, relay::RelayQueue& queue, os::UdpSender& sender) {
+void repeat_until_stopped(ChannelSockets& receiver, relay::RelayQueue& queue, relay::RelayOutputs& outputs) {
   std::string reported;
   std::optional<std::string> silence;
   Instant next_report = os::local_now();
   Instant next_answer = next_report;
-  std::uint64_t repeated = 0;
-  bool blocked = false;
   while (!os::stop_requested()) {
     if (queue.empty()) receiver.wait(wire::kRelayAnswerInterval);
     receiver.drain(
@@ -52,19 +48,12 @@ void repeat_until_stopped(ChannelSockets& receiver, relay::RelayQueue& queue, os
       if (silence) spdlog::warn("{}", *silence);
     }
     const Instant now = os::local_now();
-    const std::vector<Bytes> due = queue.take(now);
-    const std::uint64_t sent_before = sender.counters().datagrams;
-    sender.send(due);
-    const std::uint64_t sent = sender.counters().datagrams - sent_before;
-    for (const Bytes& datagram : std::span(due).first(std::min(sent, due.size())))
-      repeated += datagram.size();
-    // No other server could do better, so none is to think that it would.
-    if (!due.empty()) blocked = sent == 0;
-    if (now >= next_answer && !blocked) {
-      receiver.first().reply(wire::write_relay_answer(repeated + queue.counters().bytes_passed_over));
+    outputs.send(queue.take(now), now);
+    if (now >= next_answer) {
+      receiver.first().reply(wire::write_relay_answer(outputs.answer(now)));
       next_answer = now + wire::kRelayAnswerInterval;
     }
-    if (const std::string losses = describe_losses(receiver, queue, sender);
+    if (const std::string losses = describe_losses(receiver, queue, outputs);
         now >= next_report && losses != reported) {
       spdlog::warn("so far {} packets repeated{}", queue.counters().forwarded, losses);
       reported = losses;
@@ -79,9 +68,7 @@ struct RelayOptions {
   std::string listen_interface;
   std::vector<std::string> sources;
   std::vector<std::string> destinations;
-  os::SenderSettings sending{.is_report = wire::is_for_second_port,
-                             .channel_of = wire::channel_of,
-                             .channel_step = config::kUsualChannelStep};
+  os::SenderSettings sending{.channel_step = config::kUsualChannelStep};
   std::optional<std::uint64_t> rate;
   std::vector<std::string> channels;
   std::filesystem::path terminal_file;
@@ -112,8 +99,8 @@ struct RelayOptions {
         ->capture_default_str();
   }
 
-  [[nodiscard]] os::SenderSettings sending_from(os::UdpAddress source) const {
-    os::SenderSettings settings = sending;
+  [[nodiscard]] std::vector<uplink::Destination> outputs_from(os::UdpAddress source) const {
+    std::vector<uplink::Destination> outputs;
     const bool crosses =
         source.is_multicast() && !listen_interface.empty() && !sending.interface.empty() &&
         os::find_interface(listen_interface).imr_ifindex != os::find_interface(sending.interface).imr_ifindex;
@@ -125,9 +112,9 @@ struct RelayOptions {
                           (source.host == INADDR_ANY && destination.port == source.port &&
                            destination.host >> 24U == IN_LOOPBACKNET);
       if (itself && !crosses) throw InputError("--to " + text + " would feed the relay its own output");
-      settings.destinations.push_back(destination);
+      outputs.emplace_back(text, sending);
     }
-    return settings;
+    return outputs;
   }
 
   [[nodiscard]] int run() const {
@@ -135,14 +122,14 @@ struct RelayOptions {
     const os::UdpAddress source = os::UdpAddress::parse(listen);
     const ChannelSet chosen =
         channels.empty() ? ChannelSet::every() : chosen_channels(channels, terminal_file);
-    os::UdpSender sender(sending_from(source));
+    relay::RelayOutputs outputs(outputs_from(source), chosen);
     ChannelSockets receiver({.address = source, .interface = listen_interface, .sources = sources},
                             sending.channel_step, chosen);
     spdlog::info("repeating {} to {}", receiver.first().address().text(), fmt::join(destinations, ", "));
     relay::RelayQueue queue(rate, chosen);
-    repeat_until_stopped(receiver, queue, sender);
+    repeat_until_stopped(receiver, queue, outputs);
     spdlog::info("{} packets repeated{}", queue.counters().forwarded,
-                 describe_losses(receiver, queue, sender));
+                 describe_losses(receiver, queue, outputs));
     return 0;
   }
 };

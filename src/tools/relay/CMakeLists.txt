@@ -1,1 +1,1 @@
-kestrel_part(relay LINKS kestrel_wire)
+kestrel_part(relay LINKS kestrel_uplink)

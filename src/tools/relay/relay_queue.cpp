@@ -29,10 +29,7 @@ void RelayQueue::follow_feed(std::size_t bytes, Instant arrival) {
 
 void RelayQueue::add(ByteView datagram, Instant arrival, Instant now) {
   if (datagram.empty()) return;  // A standby's probe.
-  if (left_out_.has(wire::channel_of(datagram).value_or(kMaxChannels))) {
-    counters_.bytes_passed_over += datagram.size();
-    return;
-  }
+  if (left_out_.has(wire::channel_of(datagram).value_or(kMaxChannels))) return;
   if (follows_feed_) follow_feed(wire::air_bytes(datagram), arrival);
   if (is_damaged(datagram)) {
     ++counters_.damaged;

@@ -12,10 +12,9 @@ namespace kestrel::relay {
 
 struct RelayCounters {
   std::uint64_t forwarded = 0;
-  std::uint64_t late = 0;               ///< They sat in the socket for too long.
-  std::uint64_t over_rate = 0;          ///< The rate left no room for them in time.
-  std::uint64_t damaged = 0;            ///< Not packets of any feed.
-  std::uint64_t bytes_passed_over = 0;  ///< Of channels that it does not repeat.
+  std::uint64_t late = 0;       ///< They sat in the socket for too long.
+  std::uint64_t over_rate = 0;  ///< The rate left no room for them in time.
+  std::uint64_t damaged = 0;    ///< Not packets of any feed.
 };
 
 class RelayQueue {

@@ -1,0 +1,91 @@
+#include "server/uplink/destination.h"
+
+#include <fmt/format.h>
+
+#include "format/wire/packet.h"
+
+namespace kestrel::uplink {
+namespace {
+
+std::pair<DestinationHealth::Error, std::string> explain_bounce(int code) {
+  using enum DestinationHealth::Error;
+  if (code == ECONNREFUSED) return {kBounced, "nothing listens on that port, or a firewall rejects it"};
+  if (code != EHOSTUNREACH) return {kUnreachable, std::generic_category().message(code)};
+  return {kUnreachable,
+          "the host is unreachable, as when no ARP reply comes. Over a one-way link, add a permanent "
+          "neighbour with `ip neighbour`"};
+}
+
+os::UdpSender air_sender_to(os::UdpAddress address, const std::string& interface,
+                            os::SenderSettings settings) {
+  settings.destinations = {address};
+  settings.interface = interface;
+  settings.is_report = wire::is_for_second_port;
+  settings.channel_of = wire::channel_of;
+  return os::UdpSender(settings);
+}
+
+}  // namespace
+
+Destination::Destination(std::string named, os::SenderSettings settings, DestinationHealth judge)
+    : address(std::move(named)),
+      parsed(os::UdpAddress::parse(address)),
+      interface(parsed.is_multicast() ? settings.interface : ""),
+      sender(air_sender_to(parsed, interface, std::move(settings))),
+      health(std::move(judge)) {}
+
+std::optional<DestinationHealth::Error> Destination::send(std::span<const Bytes> datagrams, Instant now,
+                                                          const Warn& warn) {
+  if (health.rests(now)) return std::nullopt;
+  if (!unplugged.empty()) {
+    cause = unplugged + " has no carrier";
+    health.failed(DestinationHealth::Error::kRefused, now);
+    warn(fmt::format("cannot reach {}: {}", address, cause));
+  } else if (sender.send(datagrams)) {
+    health.accepted();
+  } else {
+    cause = std::generic_category().message(sender.counters().last_code);
+    health.failed(DestinationHealth::Error::kRefused, now);
+    warn(sender.counters().last_error);
+  }
+  const int code = sender.take_bounce();
+  if (code == 0) return std::nullopt;
+  const auto [error, words] = explain_bounce(code);
+  cause = words;
+  warn(fmt::format("cannot reach {}: {}", address, cause));
+  return error;
+}
+
+void Destination::count_air(ChannelIndex channel, std::span<const Bytes> datagrams, std::uint64_t refused,
+                            Instant now) {
+  if (refused == 0 && !(ChannelSet::every() - health.answers().channels()).has(channel)) {
+    for (const Bytes& datagram : datagrams) health.sent_bytes(datagram.size());
+  }
+  health.carried_air(datagrams.size() - refused, refused, now);
+  if (channel >= kMaxChannels) return;
+  std::optional<Instant>& since = refused_since[channel];
+  since = refused == datagrams.size() ? std::optional(since.value_or(now)) : std::nullopt;
+}
+
+ChannelSet Destination::carried(Instant now) const {
+  ChannelSet channels;
+  for (const ChannelIndex channel : health.failing(now) ? ChannelSet() : health.channels()) {
+    if (now - refused_since[channel].value_or(now) < kLastingFailure) channels.add(channel);
+  }
+  return channels;
+}
+
+std::string Destination::explain(Instant now) const {
+  const RelayAnswers& answers = health.answers();
+  if (health.has_error(now)) return cause;
+  if (answers.silent() && !answers.ever())
+    return "the relay does not answer. If it is older than 0.6.0, upgrade it. If nothing there can answer, "
+           "put a "
+           "witness behind it, or list it in `unwatched` under [air]";
+  if (answers.silent()) return "the relay does not answer";
+  if (answers.channels().empty()) return "the relay cannot pass the air on, and its log says why";
+  if (health.goes_unwitnessed(now)) return "no witness behind it hears anything, or none answers";
+  return answers.lossy(now) ? "the relay repeats under half of what is sent to it" : cause;
+}
+
+}  // namespace kestrel::uplink

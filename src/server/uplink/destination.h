@@ -1,0 +1,41 @@
+// One socket through which the air leaves, and what is known of where it leads.
+#pragma once
+
+#include <functional>
+
+#include "base/os/udp_sender.h"
+#include "server/uplink/destination_health.h"
+
+namespace kestrel::uplink {
+
+using Warn = std::function<void(const std::string&)>;
+
+struct Destination {
+  /// `settings` need name no destination. Throws InputError if the interface or the address cannot be used.
+  Destination(std::string named, os::SenderSettings settings, DestinationHealth judge = {});
+
+  /// Gives the kind of ICMP error that has come back, if one has. The caller tells `health` of that.
+  std::optional<DestinationHealth::Error> send(std::span<const Bytes> datagrams, Instant now,
+                                               const Warn& warn);
+  /// Call after sending one channel's air, of which the kernel `refused` so many datagrams.
+  void count_air(ChannelIndex channel, std::span<const Bytes> datagrams, std::uint64_t refused, Instant now);
+
+  /// The channels for which no lasting failure is known.
+  [[nodiscard]] ChannelSet carried(Instant now) const;
+  [[nodiscard]] std::string explain(Instant now) const;
+
+  std::string address;
+  os::UdpAddress parsed;
+  std::string interface;
+  os::UdpSender sender;
+  DestinationHealth health;
+  bool serves_terminals = true;
+  std::string cause;
+  std::string unplugged;  ///< The name of its interface, while that has no carrier.
+  Instant last_bounce;
+  Instant last_rested;  ///< For a refusal that came to this very sender.
+  ByChannel<std::optional<Instant>> refused_since{};
+  bool probed = false;  ///< At the last round of probes.
+};
+
+}  // namespace kestrel::uplink

@@ -1,0 +1,29 @@
+#include "server/uplink/witness_doubt.h"
+
+namespace kestrel::uplink {
+namespace {
+
+/// Time for a witness to repair an ordinary gap.
+constexpr int kReviewsThatAReadLasts = 30;
+
+}  // namespace
+
+void WitnessDoubt::review(const failover::Reach& all) {
+  ChannelSet read;
+  ChannelSet unread;
+  for (const failover::WitnessReport& report : all.reports) {
+    if (report.behind != behind_) continue;
+    read |= report.read;
+    unread |= report.unread;
+  }
+  unread_ = (unread_ - read) | unread;
+  if (!read.empty() || std::ranges::count(all.witnessed, behind_) > 0) awaits_first_word_ = false;
+  lately_read_ |= read;
+  for (const ChannelIndex channel : ChannelSet(lately_read_)) {
+    int& reviews = reviews_since_read_[channel];
+    reviews = read.has(channel) ? 0 : reviews + 1;
+    if (reviews > kReviewsThatAReadLasts) lately_read_.remove(channel);
+  }
+}
+
+}  // namespace kestrel::uplink

@@ -1,0 +1,35 @@
+// Where a relay sends. It judges them as a server does its destinations, and answers for them.
+#pragma once
+
+#include "server/peers/folded_log.h"
+#include "server/uplink/destinations.h"
+
+namespace kestrel::relay {
+
+class RelayOutputs {
+ public:
+  /// `channels` are those that the relay repeats.
+  RelayOutputs(std::vector<uplink::Destination> outputs, ChannelSet channels)
+      : outputs_(std::move(outputs), [this](const std::string& warning) { warnings_.warn(warning); }),
+        channels_(channels) {}
+
+  /// Call several times in each uplink::kProbeInterval, even with nothing to send.
+  void send(std::span<const Bytes> datagrams, Instant now);
+
+  /// It names only the channels that every output carries, since any one may be all that terminals hear.
+  [[nodiscard]] wire::RelayAnswer answer(Instant now) const {
+    return {repeated_, channels_ & outputs_.carried_by_all(now)};
+  }
+  [[nodiscard]] std::uint64_t failed_sends() const { return failed_sends_; }
+
+ private:
+  peers::FoldedLog warnings_;
+  uplink::Destinations outputs_;
+  ChannelSet channels_;
+  std::uint64_t repeated_ = 0;
+  std::uint64_t repeated_at_review_ = 0;
+  std::uint64_t failed_sends_ = 0;  ///< As of the last review.
+  Instant review_due_;
+};
+
+}  // namespace kestrel::relay

@@ -1,0 +1,199 @@
+"""A write is acknowledged only on evidence that its channel can reach terminals."""
+
+import contextlib
+import shutil
+import signal
+import subprocess
+import time
+import tomllib
+
+import pytest
+import redis
+
+from harness import KESTREL, kestrel, wait_until
+from rig.programs import running
+from terminal_daemon import Daemon
+from test_cut_link import ip, machines  # noqa: F401
+from test_failing_destinations import router, volumes  # noqa: F401
+from test_links import set_air, terminal_file
+
+CHANNELS = "--channel", "options=K01", "--channel", "futures=K02"
+NEAR, FAR, DESK = "127.0.0.1:9101", "127.0.0.1:9102", "127.0.0.1:9103"
+SITE_GROUP = "239.254.1.1:9104"
+
+
+def write(feed, key="K0001"):
+    """Gives the value if it was acknowledged."""
+    volume = next(volumes)
+    with contextlib.suppress(redis.RedisError):
+        feed.servers[0].redis().hset(key, "volume", volume)
+        return volume
+
+
+def arrives(feed, desk, key="K0001"):
+    def shows():
+        status, answer = desk.call(f"/v1/read?key={key}&timeout_ms=200")
+        return status == 200 and int(answer["records"][0]["values"]["volume"] or 0) == volume
+
+    volume = wait_until(lambda: write(feed, key), "an acknowledgement")
+    return wait_until(shows, "the acknowledged write")
+
+
+def refuses(feed, words, key="K0001"):
+    """Waits until the status says so."""
+    wait_until(lambda: words in " ".join((feed.servers[0].status() or {}).get("problems", [])), words)
+    return [write(feed, key) for _ in range(3)] == [None] * 3
+
+
+def relay(listen, *options):
+    return running(KESTREL, "relay", "--listen", listen, *options)
+
+
+def desk_on(address, feed, folder):
+    interface = 'interface = "lo"\n' if address == SITE_GROUP else ""
+    return Daemon(feed, folder / "desk", terminal_file(feed, folder, f'address = "{address}"\n{interface}'))
+
+
+def add_witness(feed, desk, more=""):
+    for server in feed.servers:
+        with server.config.open("a") as settings:
+            settings.write(f'[[witnesses]]\nname = "east"\naddress = "127.0.0.1:{desk.port}"\n{more}')
+
+
+@contextlib.contextmanager
+def dropping(match):
+    rules = f"table ip evidence {{ chain c {{ type filter hook input priority 0; {match} drop; }}; }}\n"
+    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+    try:
+        yield
+    finally:
+        subprocess.run(["nft", "delete", "table", "ip", "evidence"], check=True)
+
+
+@pytest.fixture
+def card():
+    """The interface card0, which takes packets and drops them once the far end of its cable is down."""
+    ip("link add card0 up type bridge mcast_snooping 0; address add 198.51.100.1/24 dev card0")
+    ip("link add near0 up master card0 type veth peer far0; link set far0 up")
+    yield
+    ip("link delete near0; link delete card0")
+
+
+def test_a_destination_that_nothing_watches_must_be_declared(make_feed, tmp_path):
+    feed = make_feed(start=False)
+    set_air(feed, f'destinations = ["{DESK}"]')
+    with desk_on(DESK, feed, tmp_path) as desk:
+        feed.servers[0].start()
+        assert refuses(feed, "list it in `unwatched`")
+        feed.servers[0].stop()
+        set_air(feed, f'unwatched = ["{FAR}"]')
+        assert f"found {FAR}" in kestrel("serve", feed.servers[0].config, check=False).stderr
+        set_air(feed, f'unwatched = ["{DESK}"]')
+        assert arrives(feed.start(), desk)
+
+
+def test_a_relay_vouches_only_for_its_own_channels(make_feed, tmp_path):
+    feed = make_feed(*CHANNELS, start=False)
+    set_air(feed, f'destinations = ["{NEAR}", "{FAR}"]')
+    to_site = "--to", SITE_GROUP, "--interface", "lo"
+    with desk_on(SITE_GROUP, feed, tmp_path) as desk, relay(NEAR, *to_site, "--channels", "0,2"):
+        with relay(FAR, *to_site, "--channels", "1"):
+            assert arrives(feed.start(), desk, "K0100")
+        assert refuses(feed, f"cannot send the air to {FAR}", "K0100")
+        assert arrives(feed, desk, "K0200")
+
+
+def test_a_relay_tells_of_the_relay_after_it(make_feed, tmp_path):
+    feed = make_feed(start=False)
+    set_air(feed, f'destinations = ["{NEAR}"]')
+    outputs = "--to", FAR, "--to", SITE_GROUP, "--interface", "lo"
+    with desk_on(DESK, feed, tmp_path) as desk, relay(NEAR, *outputs):
+        with relay(FAR, "--to", DESK) as far:
+            assert arrives(feed.start(), desk)
+            far.send_signal(signal.SIGSTOP)
+            try:
+                assert refuses(feed, "cannot pass the air on")
+            finally:
+                far.send_signal(signal.SIGCONT)
+            assert arrives(feed, desk)
+        assert refuses(feed, "cannot pass the air on")
+
+
+def test_a_relay_tells_that_its_cable_is_out(make_feed, card):
+    feed = make_feed(start=False)
+    set_air(feed, f'destinations = ["{NEAR}"]')
+    with relay(NEAR, "--to", SITE_GROUP, "--interface", "card0"):
+        feed.start()
+        ip("link set far0 down")
+        assert refuses(feed, "cannot pass the air on")
+
+
+def test_a_relay_on_a_group_repeats_the_channels_after_an_unheard_one(make_feed, tmp_path):
+    feed = make_feed(*CHANNELS)
+    group = tomllib.loads(feed.terminal_config.read_text())["lines"][0]["address"]
+    options = "--listen-interface", "lo", "--to", SITE_GROUP, "--interface", "lo"
+    with dropping("ip daddr 239.255.78.1"), relay(group, *options):
+        with desk_on(SITE_GROUP, feed, tmp_path) as desk:
+            assert arrives(feed, desk, "K0200")
+
+
+def test_a_lone_server_is_not_convinced_by_packets_that_never_left(make_feed, card):
+    feed = make_feed("--interface", "card0")
+    subprocess.run("tc qdisc add dev card0 root pfifo limit 0".split(), check=True)
+    assert refuses(feed, "no destination that serves terminals")
+
+
+@pytest.mark.parametrize("servers, hosts", [(1, 2), (3, 1)])
+def test_a_routers_refusal_stands_though_its_errors_are_shared(
+    make_feed, router, servers, hosts
+):  # noqa: F811
+    ip(f"route add 203.0.113.0/24 via {router.host}")
+    ip("route add blackhole 203.0.113.0/24", *router.wrapper)
+    feed = make_feed(servers=servers, start=False)
+    addresses = [f"203.0.113.{host + 1}:7701" for host in range(hosts)]
+    set_air(feed, f"destinations = {addresses}", f"unwatched = {addresses}")
+    feed.start()
+    ip("route replace unreachable 203.0.113.0/24", *router.wrapper)
+    assert refuses(feed, "cannot send the air")
+    for _ in range(30):
+        assert write(feed) is None
+        time.sleep(0.5)
+    ip("route replace blackhole 203.0.113.0/24", *router.wrapper)
+    wait_until(lambda: write(feed), "publishing to resume")
+
+
+@pytest.mark.parametrize("address", [DESK, SITE_GROUP])
+def test_neither_silence_nor_a_restart_clears_a_witnesss_doubt(make_feed, tmp_path, address):
+    feed = make_feed(start=False)
+    set_air(feed, f'destinations = ["{address}"]', f'unwatched = ["{address}"]')
+    desk = desk_on(address, feed, tmp_path)
+    add_witness(feed, desk, f'behind = "{address}"\n')
+    with contextlib.ExitStack() as fault:
+        with desk:
+            assert arrives(feed.start(), desk)
+            fault.enter_context(dropping("udp dport { 9103, 9104, 10104 }"))
+            assert refuses(feed, "no witness behind it hears")
+        assert refuses(feed, "The witness east does not answer")
+        feed.servers[0].stop()
+        feed.servers[0].start()
+        assert refuses(feed, "no witness behind it hears")
+    with desk:
+        assert arrives(feed, desk)
+
+
+def test_nothing_is_acknowledged_while_a_witness_ignores_the_air(make_feed, tmp_path):
+    feed = make_feed(start=False)
+    server, desk = feed.servers[0], Daemon(feed, tmp_path / "desk")
+    add_witness(feed, desk)
+    with desk:
+        assert arrives(feed.start(), desk)
+        server.stop()
+        subprocess.run(["cp", "-a", server.config.parent, tmp_path / "old"], check=True)
+        kestrel("rotate-key", "--root", feed.folder / "root.key", "--out", tmp_path / "new.key")
+        shutil.copy(tmp_path / "new.key", server.config.with_name("signing.key"))
+        assert arrives(feed.start(), desk)
+        server.stop()
+        shutil.rmtree(server.config.parent)
+        shutil.move(tmp_path / "old", server.config.parent)
+        server.start()
+        assert refuses(feed, "a witness ignores the air")
