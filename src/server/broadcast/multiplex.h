@@ -68,6 +68,8 @@ class Multiplex {
   void change_key(const wire::SigningKey& key);
   /// Call with each revision of the feed's seats, if it has any. Polls then give their keys, and encipher.
   void follow_seats(const seats::SeatState& state);
+  /// The feed must have seats.
+  seats::AirCipher& cipher() { return cipher_.value(); }
   /// Of some channels together: their sizes add up, and their waits are the longest.
   [[nodiscard]] AirStatus status(ChannelSet together) const;
 

@@ -97,6 +97,11 @@ void LeaderSession::begin(const failover::Append& order, std::span<const peers::
   const sequencer::FeedClock::Review& timing = draft.timing = clock_.review(
       clocks_in_touch(heartbeats, now), state_machine.controls().clocks, state_machine.time_floor(), now);
   refusing_ = timing.doubt.empty() ? order.refusal : timing.doubt;
+  // Only a lone server counts what it hears of its own air.
+  const auto monitors = heartbeats.first(heartbeats.size() - (node_.config.servers.size() == 1 ? 0 : 1));
+  KeyGate::Verdict keys = key_gate_.judge(state_machine.present_seats(), monitors, node_.transmitter);
+  entry.holds_key = keys.holds_key;
+  if (refusing_.empty()) refusing_ = std::move(keys.refusal);
   sequencer::Controls wanted = wanted_controls(heartbeats);
   if (std::string wait = change_publishers(wanted.publishers, now); !wait.empty())
     refusing_ = std::move(wait);

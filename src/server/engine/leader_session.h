@@ -3,6 +3,7 @@
 
 #include "format/wire/silent_list.h"
 #include "server/engine/channel_split.h"
+#include "server/engine/key_gate.h"
 #include "server/engine/shared_parts.h"
 #include "server/failover/failover_types.h"
 #include "server/sequencer/feed_clock.h"
@@ -78,6 +79,7 @@ class LeaderSession {
   std::optional<Draft> draft_;
   std::vector<Changes> changes_;
   ChannelSplit split_;
+  KeyGate key_gate_;
   /// While there is one, `sequencer_` belongs to it.
   std::optional<Job<sequencer::Proposal>> heavy_proposal_;
   std::shared_ptr<Loan> loan_ = std::make_shared<Loan>();

@@ -41,7 +41,7 @@ SharedParts::SharedParts(const settings::ServerConfig& settings, Host host)
       transmitter(config.feed, std::move(host.air), std::move(host.slow_jobs), std::move(host.clock),
                   for_each),
       state_machine(transmitter, for_each,
-                    [this](const seats::SeatState& seats) { monitor.set_keys(seats.channel_keys()); }),
+                    [this](const seats::SeatState& seats) { monitor.follow_seats(seats); }),
       forwarder(host.origin),
       highest_air(host.highest_air, std::move(host.write_highest_air)),
       monitor(config, highest_air, listeners_for(*this), for_each) {}
@@ -101,6 +101,7 @@ peers::Heartbeat SharedParts::own_heartbeat(const Gauges& gauges) const {
           .reach = gauges.reach,
           .watermarks = air.watermarks,
           .newest_heard = air.newest_heard,
+          .heard_keys = monitor.heard_keys(),
           .monitor_lag = gauges.now - awaited_report.listened_until(),
           .checkpoint = held && held->lineage <= air.lineage ? std::optional(held->version) : std::nullopt,
           .key_serial = transmitter.offered_key_serial(),

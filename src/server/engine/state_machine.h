@@ -42,6 +42,8 @@ class StateMachine {
   [[nodiscard]] Version base() const { return base_; }
   [[nodiscard]] const store::ChannelStores& store() const { return state().store(); }
   [[nodiscard]] const sequencer::RetryTable& retries() const { return state().server_state().retries; }
+  /// With its times, which seats() has only as of the last revision.
+  [[nodiscard]] const seats::SeatState& present_seats() const { return state().server_state().seats; }
   [[nodiscard]] const sequencer::Controls& controls() const { return state().server_state().controls; }
   [[nodiscard]] publishers::Silence silence_after(const sequencer::Entry& entry) const {
     return state().server_state().silence_after(entry);

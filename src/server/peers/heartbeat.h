@@ -21,7 +21,8 @@ struct Heartbeat {
   failover::Reach reach;
   sequencer::Watermarks watermarks;
   ByChannel<Version> newest_heard{};
-  Duration monitor_lag{};             ///< Since its monitor last looked at the air.
+  std::map<std::uint64_t, std::uint64_t> heard_keys;  ///< As seats::KeyTally::heard.
+  Duration monitor_lag{};                             ///< Since its monitor last looked at the air.
   std::optional<Version> checkpoint;  ///< The newest that this process has written or read back whole.
   std::uint32_t key_serial = 0;       ///< Of the newest signing key that it holds.
   AirRank highest_air;

@@ -32,7 +32,6 @@ void AirCipher::add_keys(wire::BlockLabel sender, Carrier carrier, Instant now,
                          std::vector<Bytes>& datagrams) {
   // Every seat hashes each frame, and a lost one costs all its seats a turn, so jumbo packets would not help.
   constexpr std::size_t kMostFrameBytes = 1300;
-  const KeyPlan& plan = plan_ ? *plan_ : plan_.emplace(state_);
   const double start = seconds(now.time_since_epoch() % std::chrono::seconds(1));
   Stream& stream = streams_.try_emplace(carrier.channel, Stream{KeyStream(start)}).first->second;
   sender.channel = carrier.channel;
@@ -40,7 +39,7 @@ void AirCipher::add_keys(wire::BlockLabel sender, Carrier carrier, Instant now,
   const auto seal = [&](ByteView frame) { return seals_.write_keys(sender, stream.packets++, frame); };
   const std::size_t room = std::min(seals_.room(sender), kMostFrameBytes);
   while (std::optional<Bytes> datagram =
-             stream.keys.take(plan, room, key_rate_on(carrier.bits_per_second), now, seal))
+             stream.keys.take(plan(), room, key_rate_on(carrier.bits_per_second), now, seal))
     datagrams.push_back(std::move(*datagram));
 }
 

@@ -27,6 +27,10 @@ class AirCipher {
   /// Call first, and for each later revision.
   void follow(const SeatState& state);
 
+  /// Of the present revision. It is made at the first call.
+  KeyPlan& plan() { return plan_ ? *plan_ : plan_.emplace(state_); }
+  [[nodiscard]] bool has_plan() const { return plan_.has_value(); }
+
   /// Does nothing until the first key is in use.
   void encipher(std::span<Bytes> datagrams);
   /// Appends the seals that are due on that carrier.

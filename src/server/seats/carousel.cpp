@@ -47,6 +47,10 @@ Carousel Carousel::of_all_seats(const SeatState& state) {
   return carousel;
 }
 
+std::size_t Carousel::secrets() const {
+  return size() + std::ranges::count(items_, Kind::kWeeklySecrets, &Item::kind);
+}
+
 void Carousel::add_seats(Kind kind, const std::function<bool(const SeatRow&)>& is_chosen) {
   for (const SeatRow& row : state_.rows()) {
     if (!is_chosen(row)) continue;

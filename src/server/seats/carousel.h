@@ -22,6 +22,7 @@ class Carousel {
 
   /// How many wraps it has.
   [[nodiscard]] std::size_t size() const { return items_.size(); }
+  [[nodiscard]] std::size_t secrets() const;
   /// The frame that begins with that wrap, in at most `room` bytes.
   [[nodiscard]] cipher::KeyFrame frame_at(std::size_t first, std::size_t room) const;
 

@@ -12,38 +12,56 @@ constexpr double kCalmPartOfRate = 0.7;
 constexpr double kCurrentShare = 0.25;
 constexpr double kRecentShare = 0.125;
 constexpr double kAllSeatsShare = 1 - kComingShare - kCurrentShare - kRecentShare;
+constexpr double kUrgentAllSeatsShare = 4 * (kCurrentShare + kRecentShare);
 /// A terminal that starts waits for the current key, and a server for a rival's seal.
 constexpr Duration kLeastCurrentTurn = 250ms;
 constexpr Duration kLeastOtherTurn = 1s;
 /// A late poll loses no air up to this.
 constexpr Duration kMostCatchingUp = 20ms;
 
+double bytes_of(const Carousel& carousel) {
+  constexpr double kAirBytesOfSecret = 24;
+  return static_cast<double>(carousel.secrets()) * kAirBytesOfSecret;
+}
+
 }  // namespace
 
 KeyPlan::KeyPlan(const SeatState& state)
-    : rate(state.key_rate * (state.coming.empty() ? kCalmPartOfRate : 1)) {
+    : rate(state.key_rate * (state.coming.empty() ? kCalmPartOfRate : 1)),
+      calm_rate_(state.key_rate * kCalmPartOfRate),
+      // Only a restore has seats in its first revision.
+      follows_restore_(state.current && state.week.number == 1 &&
+                       std::ranges::count(state.rows(), 1U, &SeatRow::gained_at) > 0) {
   parts.push_back({0, Carousel::of_all_seats(state), kAllSeatsShare, kLeastOtherTurn});
   parts.push_back({1, Carousel::of_recent_grants(state), kRecentShare, kLeastOtherTurn});
   if (const std::optional<AirKey>& key = state.current)
     parts.push_back({key->name(), Carousel::of_key(state, *key), kCurrentShare, kLeastCurrentTurn});
+  calm_parts_ = parts.size();
   for (const ComingKey& coming : state.coming) {
     parts.push_back({coming.key.name(), Carousel::of_key(state, coming.key),
                      kComingShare / static_cast<double>(state.coming.size()), kLeastOtherTurn});
   }
 }
 
-Duration turn_of_all_seats(const SeatState& state) {
-  constexpr double kAirBytesOfWrap = 24;
-  const auto bytes_of = [](const Carousel& carousel) {
-    return static_cast<double>(carousel.size()) * kAirBytesOfWrap;
-  };
-  const double rate = state.key_rate * kCalmPartOfRate;
-  const KeyPlan plan(state);
-  double left = rate;
-  for (const KeyPlan::Part& other : std::span(plan.parts).subspan(1, state.current ? 2 : 1))
+std::size_t KeyPlan::wraps_of(cipher::Name key) const {
+  const auto part = std::ranges::find(parts, key, &Part::name);
+  return part != parts.end() ? part->carousel.size() : SIZE_MAX;
+}
+
+Duration KeyPlan::turn_of_all_seats() const {
+  double left = calm_rate_;
+  for (const Part& other : std::span(parts).subspan(1, calm_parts_ - 1))
     left -= std::min(bytes_of(other.carousel) / seconds(other.least_turn),
                      left * other.share / (other.share + kAllSeatsShare));
-  return kLeastOtherTurn + from_seconds(bytes_of(plan.parts.front().carousel) / left);
+  return kLeastOtherTurn + from_seconds(bytes_of(parts.front().carousel) / left);
+}
+
+Duration KeyPlan::turn_of_weekly_secrets() const {
+  return from_seconds(bytes_of(parts[1].carousel) / (calm_rate_ * kRecentShare / (1 - kComingShare)));
+}
+
+void KeyPlan::put_seats_first(bool first) {
+  parts.front().share = first ? kUrgentAllSeatsShare : kAllSeatsShare;
 }
 
 std::optional<Bytes> KeyStream::take(const KeyPlan& plan, std::size_t room, double most_rate, Instant now,

@@ -19,12 +19,27 @@ struct KeyPlan {
   /// It walks the table several times.
   explicit KeyPlan(const SeatState& state);
 
+  /// How many wraps that key's carousel has.
+  [[nodiscard]] std::size_t wraps_of(cipher::Name key) const;
+  /// About how long it takes to air every seat's package once, while no key is coming.
+  [[nodiscard]] Duration turn_of_all_seats() const;
+  /// The same for the weekly secrets, at most. A seat can open those only once it has its package.
+  [[nodiscard]] Duration turn_of_weekly_secrets() const;
+  /// Whether a restore drew this week's secrets, so that no seat had them beforehand.
+  [[nodiscard]] bool follows_restore() const { return follows_restore_; }
+  /// Gives most of the air to the seats' packages, without which the other carousels are of no use.
+  void put_seats_first(bool first);
+
   std::vector<Part> parts;
   double rate = 0;  ///< In bytes a second.
+
+ private:
+  std::size_t calm_parts_ = 0;  ///< Those before the coming keys'.
+  double calm_rate_;
+  bool follows_restore_;
 };
 
-/// About how long it takes to air every seat's package once, while no key is coming.
-Duration turn_of_all_seats(const SeatState& state);
+inline Duration turn_of_all_seats(const SeatState& state) { return KeyPlan(state).turn_of_all_seats(); }
 
 class KeyStream {
  public:

@@ -34,7 +34,7 @@ class SeatStep {
     if (change.encrypts && !state_.is_encrypting()) state_.owes_key = true;
   }
 
-  void pass_time(Version heard) {
+  void pass_time(Version heard, bool holds_key) {
     if (day() != state_.today) revise_rows({});
     if (heard != state_.heard) {
       const Duration span = std::clamp(commit_.reading() - state_.heard_at, Duration(), kLongestHeardGap);
@@ -46,7 +46,7 @@ class SeatStep {
         key.air_owed -= std::min(key.air_owed, span / std::ssize(state_.coming));
       }
     }
-    if (!state_.coming.empty() && state_.coming.front().is_due()) use_first_coming();
+    if (!holds_key && !state_.coming.empty() && state_.coming.front().is_due()) use_first_coming();
     const bool week_is_over = state_.week_age >= kWeek;
     if (week_is_over && state_.current && state_.coming.empty()) state_.owes_key = true;
     if (state_.owes_key && state_.coming.size() < kMostComingKeys &&
@@ -135,10 +135,10 @@ class SeatStep {
 
 }  // namespace
 
-void SeatState::apply(const Commit& commit, ByteView change, Version furthest_heard) {
+void SeatState::apply(const Commit& commit, ByteView change, Version furthest_heard, bool holds_key) {
   SeatStep step(*this, commit);
   if (!change.empty()) step.take(decode_seat_change(change));
-  if (exists()) step.pass_time(furthest_heard);
+  if (exists()) step.pass_time(furthest_heard, holds_key);
 }
 
 SeatState first_seat_state(SeatChange change, FeedTime now) {
@@ -147,7 +147,7 @@ SeatState first_seat_state(SeatChange change, FeedTime now) {
   SeatStep step(state, commit);
   change.number = 1;
   step.take(change);
-  step.pass_time(0);
+  step.pass_time(0, false);
   if (change.encrypts) step.use_first_coming();
   return state;
 }

@@ -60,8 +60,8 @@ struct SeatState {
   FeedTime heard_at;
 
   /// Call for every entry, with its change if it has one, and the furthest version that it knows was heard.
-  /// Throws FormatError.
-  void apply(const Commit& commit, ByteView change, Version furthest_heard);
+  /// No key comes into use at an entry that `holds_key`. Throws FormatError.
+  void apply(const Commit& commit, ByteView change, Version furthest_heard, bool holds_key = false);
 
   [[nodiscard]] bool exists() const { return changes > 0; }
   [[nodiscard]] bool is_encrypting() const { return current || !is_settled(); }

@@ -62,7 +62,8 @@ struct Entry {
   std::optional<std::vector<std::string>> silent_publishers;
   /// What its batches wrote, for the next broadcaster. Older entries do not say.
   std::optional<std::vector<Footprint>> footprints;
-  Bytes seat_change;  ///< From encode_seat_change, or empty.
+  Bytes seat_change;       ///< From encode_seat_change, or empty.
+  bool holds_key = false;  ///< No monitor has heard all of the next key, so it does not come into use yet.
 
   /// The version as one channel airs it.
   [[nodiscard]] Commit commit_of(ChannelIndex channel) const;

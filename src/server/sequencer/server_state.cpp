@@ -8,7 +8,7 @@ void ServerState::apply(const Entry& entry) {
   if (!entry.commit.silent_part) silent_publishers = entry.commit.silent_publishers;
   if (entry.silent_publishers) silent_publishers = *entry.silent_publishers;
   if (entry.controls) controls = *entry.controls;
-  seats.apply(entry.commit, entry.seat_change, furthest_heard(entry.watermarks()));
+  seats.apply(entry.commit, entry.seat_change, furthest_heard(entry.watermarks()), entry.holds_key);
   for (const Outcome& outcome : entry.outcomes) {
     if (outcome.remember) retries.remember(*outcome.remember, outcome.receipt);
   }

@@ -31,9 +31,11 @@ void ListeningThread::join_channels() {
                           wire::is_for_second_port);
     std::ranges::copy(sockets_.back().descriptors(), std::back_inserter(descriptors_));
   };
-  const std::size_t wanted = config::is_multicast(line_.address.host) ? monitors_.channels().size() : 1;
+  const bool has_groups = config::is_multicast(line_.address.host);
+  const std::size_t wanted = has_groups ? monitors_.channels().size() : 1;
   for (; joined_ < wanted; ++joined_) join(joined_);
-  if (wanted == 1 || keys_socket_) return;
+  // Whatever this server takes the feed to be, a successor may have its keys there.
+  if (!has_groups || keys_socket_) return;
   join(kKeysChannel);
   keys_socket_ = sockets_.size() - 1;
 }
@@ -53,19 +55,24 @@ void ListeningThread::run(const std::stop_token& stop) {
     const Instant woke = os::local_now();
     std::uint64_t dropped = 0;
     for (os::LineReceiver& socket : sockets_) {
+      const bool is_for_keys = keys_socket_ && &socket == &sockets_[*keys_socket_];
       socket.drain([&](ByteView datagram, Instant arrival) {
+        if (is_for_keys && wire::channel_of(datagram) != kKeysChannel)
+          return;  // The group may be another feed's.
         uplinks_.receive(datagram, arrival);
         monitors_.receive(datagram, arrival);
       });
       dropped += socket.counters().kernel_drops;
-      const bool may_be_silent = keys_socket_ && &socket == &sockets_[*keys_socket_];
-      if (!warning && !may_be_silent) warning = socket.silence_warning();
+      if (!warning && !is_for_keys) warning = socket.silence_warning();
     }
+    if (!warning && monitors_.lacks_seals(woke))
+      warning = "encrypted air comes without its keys, so it does not count. Check the way from " +
+                config::channel_line(line_, kKeysChannel).address.to_string();
     uplinks_.advance(dropped, woke);
     monitors_.advance(woke);
     awaited_.listened_until(woke);
     if (std::exchange(warned, warning) != warning && warning) spdlog::warn("the monitor: {}", *warning);
-    if (sockets_.size() > 1) os::sleep_until(woke + kLeastRound);
+    if (joined_ > 1) os::sleep_until(woke + kLeastRound);
   }
 }
 

@@ -1,32 +1,85 @@
 #include "server/uplink/monitor_cipher.h"
 
-namespace kestrel::uplink {
+#include "base/record/keys_channel.h"
+#include "server/seats/key_tally.h"
 
-void MonitorCipher::set_keys(std::span<const cipher::ChannelKey> keys) {
+namespace kestrel::uplink {
+namespace {
+
+/// Every channel airs several packets in this time.
+constexpr Duration kBreakInAir = std::chrono::seconds(1);
+
+}  // namespace
+
+MonitorCipher::MonitorCipher(const settings::ServerConfig& config, HighestAir& highest)
+    : feed_(config.feed),
+      checker_(config.feed, config.root_key, highest.get().key_serial),
+      highest_(highest),
+      tally_(std::make_unique<seats::KeyTally>()) {}
+
+MonitorCipher::~MonitorCipher() = default;
+
+void MonitorCipher::follow(const seats::SeatState& state) {
   const std::scoped_lock lock(mutex_);
-  keys_.assign(keys.begin(), keys.end());
+  keys_ = state.channel_keys();
   keys_changed_ = true;
+  tally_->follow(state);
 }
 
-std::optional<ByteView> MonitorCipher::open(ByteView datagram) {
+std::map<cipher::Name, std::uint64_t> MonitorCipher::heard_keys() const {
+  const std::scoped_lock lock(mutex_);
+  return tally_->heard();
+}
+
+std::optional<ByteView> MonitorCipher::open(ByteView datagram, Instant arrival) {
   if (keys_changed_) {
     const std::scoped_lock lock(mutex_);
     cipher_ = cipher::PacketCipher(keys_);
     keys_changed_ = false;
   }
-  if (!wire::is_seal_of_keys(datagram)) return cipher_.decipher(datagram);
-  note_sender(datagram);
-  return std::nullopt;
+  if (wire::is_seal_of_keys(datagram)) {
+    take_seal(datagram, arrival);
+    return std::nullopt;
+  }
+  const std::optional<ByteView> plain = cipher_.decipher(datagram);
+  const ChannelIndex channel = wire::channel_of(datagram).value_or(kKeysChannel);
+  if (!plain && channel == kRestChannel) last_unreadable_ = arrival;
+  if ((plain && plain->data() == datagram.data()) || channel >= kMaxChannels) return plain;
+  auto& [last, since_seal] = enciphered_[channel];
+  since_seal += std::min(arrival - std::exchange(last, arrival), kBreakInAir);
+  return since_seal > seats::kLongestWithoutSeal ? std::nullopt : plain;
 }
 
-void MonitorCipher::note_sender(ByteView seal_of_keys) {
-  const std::optional<wire::AirPacket> packet = wire::peek_packet(seal_of_keys);
-  const std::optional<wire::Seal> seal = packet ? wire::read_seal(feed_, *packet) : std::nullopt;
-  if (!seal) return;
-  const std::pair sender(seal->key_serial, seal->label.rank());
-  if (sender == last_sender_ || checker_.check(*seal) != wire::SealChecker::Verdict::kTrue) return;
-  last_sender_ = sender;
-  highest_.raise(peers::rank_of(sender.first, sender.second));
+bool MonitorCipher::lacks_seals(Instant now) const {
+  return std::ranges::any_of(enciphered_, [&](const Enciphered& air) {
+    return air.since_seal > seats::kLongestWithoutSeal && now - air.last < kBreakInAir;
+  });
+}
+
+bool MonitorCipher::awaits_seal(Instant now) const {
+  return !has_heard_seal_ && last_unreadable_ && now - *last_unreadable_ < kBreakInAir;
+}
+
+void MonitorCipher::take_seal(ByteView seal_of_keys, Instant arrival) {
+  const auto read = wire::read_packet(seal_of_keys);
+  const auto* packet = std::get_if<wire::AirPacket>(&read);
+  const std::optional<wire::Seal> seal = packet != nullptr ? wire::read_seal(feed_, *packet) : std::nullopt;
+  if (!seal || packet->channel > kKeysChannel) return;
+  has_heard_seal_ = true;
+  if (seal->feed_tag != wire::feed_tag(feed_)) return;
+  const auto is_true = [&, &heard = *seal] {
+    return checker_.check(heard) == wire::SealChecker::Verdict::kTrue;
+  };
+  if (const std::pair sender(seal->key_serial, seal->label.rank()); sender != last_sender_) {
+    if (!is_true()) return;
+    last_sender_ = sender;
+    highest_.raise(peers::rank_of(sender.first, sender.second));
+  }
+  const bool is_shared = packet->channel == kKeysChannel;
+  for (const ChannelIndex channel : is_shared ? ChannelSet::every() : ChannelSet::only(packet->channel))
+    enciphered_[channel].since_seal = {};
+  const std::scoped_lock lock(mutex_);
+  tally_->take(packet->channel, seal->payload, arrival, is_true);
 }
 
 }  // namespace kestrel::uplink

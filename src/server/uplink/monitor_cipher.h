@@ -1,39 +1,59 @@
-// Deciphers the air for a server's monitors, with the keys of its own log.
+// Deciphers the air for a server's monitors with the keys of its own log, and watches the seals of keys.
 #pragma once
 
 #include <atomic>
 
-#include "format/cipher/packet_cipher.h"
+#include "base/record/by_channel.h"
 #include "format/wire/seal_checker.h"
+#include "server/seats/seat_state.h"
 #include "server/uplink/highest_air.h"
+
+namespace kestrel::seats {
+class KeyTally;
+}
 
 namespace kestrel::uplink {
 
 class MonitorCipher {
  public:
   /// It cannot read a rival's air, so it raises `highest`, which must outlive it, by the seals of keys.
-  MonitorCipher(const settings::ServerConfig& config, HighestAir& highest)
-      : feed_(config.feed),
-        checker_(config.feed, config.root_key, highest.get().key_serial),
-        highest_(highest) {}
+  MonitorCipher(const settings::ServerConfig& config, HighestAir& highest);
+  ~MonitorCipher();
 
-  /// Safe to call from any thread.
-  void set_keys(std::span<const cipher::ChannelKey> keys);
-  /// As Keyring::open. It is for one thread alone.
-  std::optional<ByteView> open(ByteView datagram);
+  /// These two are safe to call from any thread, and the others are for one alone.
+  void follow(const seats::SeatState& state);
+  /// As KeyTally::heard.
+  [[nodiscard]] std::map<cipher::Name, std::uint64_t> heard_keys() const;
+
+  /// As Keyring::open. It gives nothing of a channel that lacks its seals, which terminals that start could
+  /// not read.
+  std::optional<ByteView> open(ByteView datagram, Instant arrival);
+  /// Whether enciphered air has long come without its seals of keys.
+  [[nodiscard]] bool lacks_seals(Instant now) const;
+  /// Air that it cannot read is coming, and no seal has yet said whose that is.
+  [[nodiscard]] bool awaits_seal(Instant now) const;
 
  private:
-  void note_sender(ByteView seal_of_keys);
+  struct Enciphered {
+    Instant last;
+    Duration since_seal{};  ///< Of the time in which such packets came.
+  };
+
+  void take_seal(ByteView seal_of_keys, Instant arrival);
 
   FeedId feed_;
   wire::SealChecker checker_;
   HighestAir& highest_;
   std::pair<std::uint32_t, LineageRank> last_sender_;  ///< Its signing key and lineage.
   cipher::PacketCipher cipher_;
+  ByChannel<Enciphered> enciphered_{};
+  std::optional<Instant> last_unreadable_;
+  bool has_heard_seal_ = false;
 
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::vector<cipher::ChannelKey> keys_;
   std::atomic<bool> keys_changed_ = false;
+  std::unique_ptr<seats::KeyTally> tally_;
 };
 
 }  // namespace kestrel::uplink

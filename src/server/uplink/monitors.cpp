@@ -23,7 +23,7 @@ Monitors::Monitors(const settings::ServerConfig& config, HighestAir& highest, co
 
 void Monitors::receive(ByteView datagram, Instant arrival) {
   const ChannelIndex channel = wire::channel_of(datagram).value_or(kRestChannel);
-  const std::optional<ByteView> plain = cipher_.open(datagram);
+  const std::optional<ByteView> plain = cipher_.open(datagram, arrival);
   if (!plain || !channels().has(channel)) return;
   if (channels().size() == 1 || ++received_ <= kMostDatagramsUnshared)
     return monitors_[channel].receive(*plain, arrival);
@@ -38,6 +38,8 @@ void Monitors::advance(Instant now) {
     });
   }
   for (const ChannelIndex channel : channels()) monitors_[channel].advance(now);
+  if (!has_listened_)
+    has_listened_ = monitors_[kRestChannel].view().has_listened && !cipher_.awaits_seal(now);
   if (heard_more_.exchange(false)) on_heard_();
 }
 
@@ -66,14 +68,13 @@ void Monitors::merge(Lineage lineage, const sequencer::Watermarks& watermarks) {
 
 Monitors::View Monitors::view() const {
   const std::scoped_lock lock(lineage_mutex_);
-  View all{.heard_on_all = UINT64_MAX};
+  View all{.has_listened = has_listened_, .heard_on_all = UINT64_MAX};
   for (const ChannelIndex channel : channels()) {
     const Monitor::View one = monitors_[channel].view();
     all.lineage = one.lineage;
     all.watermarks[channel] = one.watermark;
     all.newest_heard[channel] = one.newest;
     all.heard_on_all = std::min(all.heard_on_all, one.watermark.heard);
-    if (channel == kRestChannel) all.has_listened = one.has_listened;
   }
   return all;
 }

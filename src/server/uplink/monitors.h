@@ -21,7 +21,10 @@ class Monitors {
   /// Packets of any others are dropped.
   [[nodiscard]] ChannelSet channels() const { return channels_; }
   void set_channels(ChannelSet channels) { channels_ = channels; }
-  void set_keys(std::span<const cipher::ChannelKey> keys) { cipher_.set_keys(keys); }
+  /// These three are as MonitorCipher's.
+  void follow_seats(const seats::SeatState& state) { cipher_.follow(state); }
+  [[nodiscard]] std::map<cipher::Name, std::uint64_t> heard_keys() const { return cipher_.heard_keys(); }
+  [[nodiscard]] bool lacks_seals(Instant now) const { return cipher_.lacks_seals(now); }
 
   /// These two are for one thread alone. If many datagrams of several channels come at once, the later ones
   /// wait for advance(), which shares them among threads.
@@ -52,6 +55,7 @@ class Monitors {
   MonitorCipher cipher_;
   std::size_t received_ = 0;  ///< Since advance().
   ByChannel<std::vector<std::pair<Bytes, Instant>>> held_;
+  std::atomic<bool> has_listened_ = false;
   std::atomic<bool> heard_more_ = false;
   std::atomic<ChannelSet> channels_ = ChannelSet::only(kRestChannel);
   mutable std::mutex lineage_mutex_;  ///< Keeps a view from mixing two lineages.

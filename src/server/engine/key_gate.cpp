@@ -1,0 +1,54 @@
+#include "server/engine/key_gate.h"
+
+namespace kestrel::engine {
+namespace {
+
+/// Under heavy loss, or through restarts, no one monitor may ever hear every seat's package.
+constexpr int kMostTurnsAfterRestore = 3;
+
+bool has_been_heard(std::span<const peers::Heartbeat> monitors, cipher::Name name, std::uint64_t wanted) {
+  return std::ranges::any_of(monitors, [&](const peers::Heartbeat& monitor) {
+    return monitor.heard_keys.contains(name) && monitor.heard_keys.at(name) >= wanted;
+  });
+}
+
+}  // namespace
+
+KeyGate::Verdict KeyGate::judge(const seats::SeatState& state, std::span<const peers::Heartbeat> monitors,
+                                uplink::Transmitter& transmitter) {
+  if (!state.is_encrypting()) return {};
+  if (revision_ != state.revision)
+    transmitter.with_multiplex(
+        [&](broadcast::Multiplex& multiplex) { read_plan(state, multiplex.cipher()); });
+  const bool is_planned = revision_ == state.revision;
+  const bool awaits = awaits_seats(state, monitors);
+  if (const bool first = awaits && !all_seats_heard_;
+      is_planned && std::exchange(seats_go_first_, first) != first)
+    transmitter.with_multiplex(
+        [&](broadcast::Multiplex& multiplex) { multiplex.cipher().plan().put_seats_first(first); });
+  return {.holds_key =
+              !state.coming.empty() &&
+              !(is_planned && has_been_heard(monitors, state.coming.front().key.name(), wraps_of_next_key_)),
+          .refusal = awaits ? "the seats' new keys have yet to air, after a restore" : ""};
+}
+
+void KeyGate::read_plan(const seats::SeatState& state, seats::AirCipher& cipher) {
+  // A large plan is slow to make. After the first, that is left to the thread that airs it.
+  if (revision_ != 0 && !cipher.has_plan()) return;
+  seats::KeyPlan& plan = cipher.plan();
+  revision_ = state.revision;
+  if (!state.coming.empty()) wraps_of_next_key_ = plan.wraps_of(state.coming.front().key.name());
+  weekly_turn_ = plan.turn_of_weekly_secrets();
+  wait_after_restore_ = plan.follows_restore() ? plan.turn_of_all_seats() + weekly_turn_ : Duration();
+  plan.put_seats_first(seats_go_first_);
+}
+
+bool KeyGate::awaits_seats(const seats::SeatState& state, std::span<const peers::Heartbeat> monitors) {
+  if (wait_after_restore_ < kOnAirDeadline / 2 ||
+      state.week_age >= kMostTurnsAfterRestore * wait_after_restore_)
+    return false;
+  if (!all_seats_heard_ && has_been_heard(monitors, state.week.name(), 1)) all_seats_heard_ = state.week_age;
+  return !all_seats_heard_ || state.week_age < *all_seats_heard_ + weekly_turn_ - kOnAirDeadline / 2;
+}
+
+}  // namespace kestrel::engine
