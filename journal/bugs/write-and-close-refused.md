@@ -23,12 +23,13 @@ Each server keeps about 65,000 footprints at most. The broadcaster's notes may t
 
 **What is left.** These are still refused though they may undo nothing. The manual has each.
 
-- At a change of broadcaster: a write to a field that any connection of the publisher, even its own, wrote in a version that was applied after its last round trip,
+- At a change of broadcaster: a write to a field that another connection of the publisher wrote in a version that was applied after its last round trip,
   and any write of a publisher that had over 512 in such a version.
 - A `DEL` or `HDEL` conflicts with every field of its key.
 - A closed connection's write that waits 300 ms for a broadcaster, as it may after a crash, is refused by its own server. That limit is older than the rule.
 
-`ClosedConnection.SoDoesOneThatFollowsItsOwnWriteAcrossATakeover` is a strict expected failure. Mending it needs each write's connection in the log.
+Up to 0.5.0 a connection's own writes counted against it too. The log now has each write's connection, at 9 or 10 bytes for each that writes in a version
+(`ClosedConnection.SoDoesOneThatFollowsItsOwnWriteAcrossATakeover` and `ItsOwnWriteHidesNoRivalAcrossATakeover`).
 
 **Tests.** `ClosedConnection.SoDoesOneThatMeetsATakeover`, `SoDoesOneBesideALiveWriterOfAnotherField` and the four after it, `RecentWrites.MissesNoFieldOfAKeyThatIsWrittenInManyWays`,
 and `test_a_new_broadcaster_knows_which_fields_were_written_before_it`.

@@ -75,7 +75,7 @@ TEST_F(FirstPublishers, OfAnUpgradeReviveNothingThatWasRevoked) {
   enter(both, {both});
   EXPECT_THAT(admitted_by(both), ElementsAre("kept"));
   EXPECT_TRUE(table.named("gone").removed());
-  EXPECT_TRUE(table.named("kept").occasional) << "it had no deadline";
+  EXPECT_FALSE(table.named("kept").occasional) << "it may be a stream";
 }
 
 TEST_F(FirstPublishers, OfAnUpgradeLackOneThatWasRemovedInTheStop) {

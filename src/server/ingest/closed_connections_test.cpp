@@ -111,7 +111,7 @@ class ClosedConnection : public testing::Test {
                                  .commit = {.version = store.version()},
                                  .outcomes = std::move(proposal).outcomes_at(store.version()),
                                  .footprints = footprints};
-    if (follows_log) logged.applied(entry, now);
+    if (follows_log) logged.applied(sequencer::decode_entry(encode_entry(entry)), now);
     for (const sequencer::Outcome& outcome : entry.outcomes) {
       if (outcome.remember) retries.remember(*outcome.remember, outcome.receipt);
     }
@@ -421,7 +421,21 @@ TEST_F(ClosedConnection, SoDoesOneThatFollowsItsOwnWriteAcrossATakeover) {
   const Reply reply = write(link, 2);
   link.closed = true;
   pass(1s);
-  expect_failure("refused", [&] { EXPECT_EQ(*reply, Status::kAcknowledged) << "it is refused"; });
+  EXPECT_EQ(*reply, Status::kAcknowledged);
+}
+
+TEST_F(ClosedConnection, ItsOwnWriteHidesNoRivalAcrossATakeover) {
+  Link& old = connect(1);
+  write(connect(2), 3);
+  pass(100ms);
+  write(old, 1);
+  pass(200ms);
+  take_over();
+  pass(100ms);
+  old.closed = true;
+  const Reply held_up = write(old, 2);
+  pass(1s);
+  EXPECT_EQ(*held_up, Status::kTryAgain);
 }
 
 TEST_F(ClosedConnection, SoDoesOneBesideALiveWriterOfAnotherField) {

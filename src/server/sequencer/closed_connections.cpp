@@ -35,7 +35,7 @@ ClosedConnections::Verdict ClosedConnections::judge(const Waiting& batch, const 
 }
 
 bool ClosedConnections::may_undo(const Waiting& batch, const Moment& open, RecentWrites::Stage least) {
-  return !open.earliest || earlier_.written_after(*batch.submission.batch, *open.earliest) ||
+  return !open.earliest || earlier_.written_after(batch.submission, *open.earliest) ||
          writes_.forgotten_after(batch, open) || writes_.written_after(batch, open, least);
 }
 

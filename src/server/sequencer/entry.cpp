@@ -92,14 +92,26 @@ void write_footprints(Writer& out, const std::vector<Footprint>& footprints) {
     out.fixed(footprint.key);
     out.varint(footprint.fields == kWholeRecord ? 0 : footprint.fields);
   }
+  for (auto first = footprints.begin(); first != footprints.end();) {
+    const std::uint64_t connection = first->connection;
+    const auto end = std::find_if(first, footprints.end(),
+                                  [&](const Footprint& one) { return one.connection != connection; });
+    out.varint(end - std::exchange(first, end) - 1);
+    out.fixed(connection);
+  }
 }
 
-std::vector<Footprint> read_footprints(Reader& in) {
+std::vector<Footprint> read_footprints(Reader& in, std::uint8_t format) {
   std::vector<Footprint> footprints;
   for (auto left = in.bounded(in.remaining()); left > 0; --left) {
     const auto key = in.fixed<std::uint32_t>();
     const FieldMask fields = in.varint();
     footprints.push_back({key, fields == 0 ? kWholeRecord : fields});
+  }
+  for (std::size_t at = 0; format >= 7 && at < footprints.size();) {
+    const std::size_t end = at + 1 + in.bounded(footprints.size() - at - 1);
+    for (const auto connection = in.fixed<std::uint64_t>(); at < end; ++at)
+      footprints[at].connection = connection;
   }
   return footprints;
 }
@@ -227,7 +239,7 @@ Entry decode_entry(ByteView bytes) {
         in.bounded(kHasSilentPublishers | kHasFootprints | kHasFurtherChannels | kHasSeatChange | kHoldsKey);
     entry.holds_key = (flags & kHoldsKey) != 0;
     if ((flags & kHasSilentPublishers) != 0) entry.silent_publishers = read_names(in);
-    if ((flags & kHasFootprints) != 0) entry.footprints = read_footprints(in);
+    if ((flags & kHasFootprints) != 0) entry.footprints = read_footprints(in, format);
     if ((flags & kHasFurtherChannels) != 0) read_further_channels(in, entry.channels);
     if ((flags & kHasSeatChange) != 0) entry.seat_change = read_sized_bytes(in);
   }

@@ -14,12 +14,13 @@ std::uint64_t KeyHasher::operator()(std::string_view key) const {
   return loads::key_hash(key) * kOdd + publisher_;
 }
 
-std::vector<Footprint> footprints_of(const std::vector<const Batch*>& batches) {
+std::vector<Footprint> footprints_of(const std::vector<const Submission*>& batches) {
   std::map<std::string_view, std::vector<Footprint>> by_publisher;
-  for (const Batch* batch : batches) {
-    std::vector<Footprint>& own = by_publisher[batch->publisher];
-    any_write(*batch, [&](const CommandView& write) {
-      own.push_back(Footprint::of(batch->publisher, write));
+  for (const Submission* submission : batches) {
+    const Batch& batch = *submission->batch;
+    std::vector<Footprint>& own = by_publisher[batch.publisher];
+    any_write(batch, [&](const CommandView& write) {
+      own.emplace_back(Footprint::of(batch.publisher, write)).connection = logged_connection(*submission);
       return own.size() > kMostFootprintsOfPublisher;
     });
   }
@@ -28,7 +29,7 @@ std::vector<Footprint> footprints_of(const std::vector<const Batch*>& batches) {
     if (own.size() > kMostFootprintsOfPublisher) own = {Footprint::of_any_key(publisher)};
     all.insert(all.end(), own.begin(), own.end());
   }
-  std::ranges::sort(all);
+  std::ranges::sort(all, {}, [](const Footprint& one) { return std::pair(one.connection, one); });
   all.erase(std::unique(all.begin(), all.end()), all.end());
   return all;
 }

@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/record/batch.h"
+#include "server/sequencer/submission.h"
 
 namespace kestrel::sequencer {
 
@@ -49,6 +49,7 @@ class KeyHasher {
 struct Footprint {
   std::uint32_t key = 0;
   FieldMask fields = 0;
+  std::uint64_t connection = 0;  ///< From logged_connection. Zero stands for any.
 
   static Footprint of(std::string_view publisher, const CommandView& command) {
     return {static_cast<std::uint32_t>(KeyHasher(publisher)(command.key)), command.written};
@@ -64,7 +65,12 @@ struct Footprint {
 /// A publisher that has more writes in one version is logged as having written any key.
 inline constexpr std::size_t kMostFootprintsOfPublisher = 512;
 
-/// Those of one version's batches, sorted and without repeats.
-std::vector<Footprint> footprints_of(const std::vector<const Batch*>& batches);
+/// Origins are random, so those of two servers are far apart.
+inline std::uint64_t logged_connection(const Submission& batch) {
+  return batch.origin + (batch.stream << 8U);
+}
+
+/// Those of one version's batches, in order of connection and without repeats.
+std::vector<Footprint> footprints_of(const std::vector<const Submission*>& batches);
 
 }  // namespace kestrel::sequencer

@@ -9,8 +9,7 @@
 
 namespace kestrel::sequencer {
 
-/// A write was sent before this server applied it, and that is all that is known of its time. Nothing is
-/// known of its connection.
+/// A write was sent before this server applied it, and that is all that is known of its time.
 class LoggedWrites {
  public:
   /// It remembers about so many footprints, and at most about twice as many.
@@ -19,16 +18,22 @@ class LoggedWrites {
   void applied(const Entry& entry, Instant now);
   /// The state has come to this version. If it did not come by applied(), anything may have been written.
   void reached(Lineage lineage, Version version, Instant now);
-  /// Whether its publisher may have sent a write to one of the same fields after `since`.
-  [[nodiscard]] bool written_after(const Batch& batch, Instant since) const;
+  /// Whether another connection of its publisher may have sent a write to one of the same fields after
+  /// `since`.
+  [[nodiscard]] bool written_after(const Submission& submission, Instant since) const;
 
  private:
+  struct Applied {
+    std::uint64_t connection = 0;  ///< That of the latest.
+    Instant latest = Instant::min();
+    Instant by_another = Instant::min();
+  };
   struct Generation {
-    absl::btree_map<Footprint, Instant> applied_at;
+    absl::btree_map<Footprint, Applied> applied_at;  ///< The keys have no connection.
     Instant latest = Instant::min();
   };
 
-  [[nodiscard]] bool written_after(Footprint footprint, Instant since) const;
+  [[nodiscard]] bool written_after(Footprint footprint, std::uint64_t own, Instant since) const;
 
   std::array<Generation, 2> generations_;  ///< The newer comes first.
   std::optional<std::pair<Lineage, Version>> position_;

@@ -147,15 +147,15 @@ bool Sequencer::awaits_log(const Waiting& batch, Instant now) const {
 }
 
 void Sequencer::account(Proposal& proposal, const Admission& admission, Instant now) {
-  std::vector<const Batch*> committed;
+  std::vector<const Submission*> committed;
   for (std::size_t at = 0; at < proposal.spent.size(); ++at) {
     if (proposal.decisions[at].receipt.status != Status::kAcknowledged) continue;
     closed_connections_.committed(proposal.spent[at]);
-    committed.push_back(proposal.spent[at].submission.batch.get());
-    const bool is_repeat = committed.back()->sequence && !proposal.decisions[at].remember;
-    if (!is_repeat) publishers::note_sign_of_life(proposal.signs_of_life, *committed.back());
+    const Batch& batch = *committed.emplace_back(&proposal.spent[at].submission)->batch;
+    const bool is_repeat = batch.sequence && !proposal.decisions[at].remember;
+    if (!is_repeat) publishers::note_sign_of_life(proposal.signs_of_life, batch);
     // Only its digest shows that a repeat names the keys that its first try did.
-    const bool names_its_keys = !is_repeat || (committed.back()->digest != 0 && !committed.back()->spoilt);
+    const bool names_its_keys = !is_repeat || (batch.digest != 0 && !batch.spoilt);
     if (proposal.changes.size() > 1 && names_its_keys)
       proposal.decisions[at].channels = proposal.spent[at].channels;
   }

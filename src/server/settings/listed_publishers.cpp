@@ -80,13 +80,6 @@ Publisher row_of(const PublisherConfig& listed, FeedId feed) {
 }
 
 void enter_listed(PublisherTable& table, PublisherId id, Publisher row) {
-  for (const auto& [credential, known] : table.earlier) {
-    const auto is_it = [&, it = credential](const auto& hash) {
-      return publishers::fingerprint_of(hash) == it;
-    };
-    if (known.publisher == row.name || std::ranges::any_of(row.credentials, is_it))
-      row.occasional = !row.silence_deadline;
-  }
   std::erase_if(row.credentials, [&](const CredentialHash& hash) {
     return table.revoked.contains(publishers::fingerprint_of(hash));
   });
@@ -192,7 +185,7 @@ std::optional<std::string> first_difference(const PublisherTable& table, const L
     auto section = unmatched.extract(row.name);
     if (!section && (row.removed() || listed.sections.empty())) continue;
     if (!section) return row.name;
-    // An upgrade makes a publisher occasional that had no deadline.
+    // The upgrade to 0.5.0 made a publisher occasional that had no deadline.
     section.mapped().occasional |= row.occasional;
     if (section.mapped() != row) return row.name;
   }

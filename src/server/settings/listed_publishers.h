@@ -45,7 +45,7 @@ std::string credential_near(const std::filesystem::path& server_file, const List
 std::uint64_t digest_of(const ListedPublishers& listed, FeedId feed);
 
 /// `table` has had none entered yet. What an earlier release has revoked stays so, and a publisher that it
-/// knew is occasional if it has no deadline. One that it knew and `listed` lacks is removed.
+/// knew and `listed` lacks is removed.
 publishers::PublisherTable with_first_publishers(publishers::PublisherTable table,
                                                  const ListedPublishers& listed, FeedId feed);
 
