@@ -200,3 +200,16 @@ def test_a_rebuild_takes_settings_that_name_a_witness(make_feed, tmp_path):
     if "witnesses: no such setting" in done.stderr:
         pytest.fail(done.stderr)
     assert done.returncode == 0, done.stderr
+
+
+@known_fault("a restore reads the seats' channels by name, whatever keys the backup gives them")
+def test_a_restore_speaks_of_the_sold_channel_that_it_undoes(make_feed, tmp_path):
+    (server,) = make_feed("--encrypted").servers
+    command(server, "backup", tmp_path / "backup")
+    command(server, "add-channel", "options", "K09")
+    (seats := tmp_path / "seats.csv").write_text("seat,channels,last_day\n1,rest,\n2,*,\n")
+    command(server, "seats", "apply", seats)
+    done = command(server, "restore", tmp_path / "backup", "--seats", seats, check=False)
+    if done.returncode == 0 and "options" not in done.stdout + done.stderr:
+        pytest.fail("seat 1 gets the keys of a channel that it lacks, without a word")
+    assert "options" in done.stdout + done.stderr
