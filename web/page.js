@@ -155,9 +155,10 @@ function takeFile(file, use) {
   if (file) reading = Promise.allSettled([copyOf(file), reading]).then(([{ value: copy }]) => use(copy));
 }
 
-/** Options and choices answer one file's questions, so the next starts without them. */
+/** Options and choices answer one file's questions, so another starts without them. */
 function openHoldings(holdings) {
   fresh = holdings;
+  if (holdings.gzip && holdings.gzip === portfolio.holdings?.gzip && portfolio.choices) return switchTo({ ...portfolio, holdings });
   switchTo({ ...portfolio, ...onTrial(), holdings, choices: null, options: portfolio.holdings ? {} : portfolio.options });
 }
 

@@ -139,6 +139,15 @@ def test_a_filter_that_an_earlier_release_saved_outlasts_another_option(page):
     page.shows_unconfirmed("100.00")
 
 
+def test_the_same_file_opened_again_keeps_its_choices(page):
+    page.open("Book\nSymbol,Quantity\nAAPL,5\nMSFT,1\n", "Check how")
+    page.pick("Line 4", "minus")
+    page.reload("saved copy")
+    page.choose("#holdings", "Book\nSymbol,Quantity\nAAPL,5\nMSFT,1\n")
+    wait_until(lambda: "saved copy" not in page.find("#read-at").text, "the new copy")
+    page.shows_unconfirmed("300.00")
+
+
 def test_a_column_is_subtracted(page):
     page.open("Symbol,Buy Qty,Sell Qty\nAAPL,10,4\nMSFT,3,1\n", "Check how this file is read")
     assert page.is_open("Role of Sell Qty")

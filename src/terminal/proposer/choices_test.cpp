@@ -1,6 +1,7 @@
 // A choice reaches just as far as it was meant to, and no fact of a line excuses another.
 #include <gmock/gmock.h>
 
+#include "expected_failure.h"
 #include "terminal/proposer/test_desk.h"
 
 namespace kestrel::valuation {
@@ -69,6 +70,35 @@ TEST(RowChoices, CashFollowsItsSideAndItsAccount) {
   EXPECT_EQ(Desk().confirm("Book,Symbol,Qty / Mine,AAA,10 / Mine,USD,5 / Hers,BBB,1 / Hers,USD,7",
                            {{"Book:Mine", "count"}, {"Book:Hers", "skip"}, {"line 3", "cash USD"}}),
             "105 USD");
+}
+
+TEST(RowChoices, CashThatMovesBelowATitleOfShortsIsAQuestion) {
+  Desk desk;
+  EXPECT_EQ(desk.confirm("Symbol,Qty / AAA,10 / USD,5 / Shorts / BBB,1",
+                         {{"line 3", "cash USD"}, {"line 4", "minus below"}}),
+            "85 USD");
+  const std::string moved = "Symbol,Qty / AAA,10 / Shorts / BBB,1 / USD,5";
+  EXPECT_EQ(desk.confirm(moved), "'line 5' is still open");
+  EXPECT_EQ(desk.confirm(moved, {{"line 5", "owed USD"}}), "75 USD");
+}
+
+TEST(RowChoices, PassToNoOtherPortfolioOfTheSameSymbols) {
+  Desk desk;
+  ASSERT_EQ(desk.confirm("Symbol,Qty / AAA,30 / BBB,5", {{"line 3", "minus"}}), "200 USD");
+  const std::string other = desk.value("Symbol,Qty / AAA,100 / BBB,5");
+  expect_failure("it is short", [&] { EXPECT_NE(other, "900 USD") << "it is short"; });
+}
+
+TEST(Evidence, ANearPriceSettlesNoName) {
+  Desk desk{.feed = "price currency name"};
+  ASSERT_EQ(desk.confirm("Symbol,Name,Qty,Price / KO,Coca-Cola,1,60"), "60 USD");
+  const std::string total = desk.value("Symbol,Name,Qty,Price / T,Telus,1,22");
+  expect_failure("it is AT&T", [&] { EXPECT_NE(total, "20 USD") << "it is AT&T"; });
+}
+
+TEST(Evidence, ATitleAboveTheHeaderIsAskedAbout) {
+  const std::string total = Desk().confirm("Leerverkäufe / Symbol,Qty / AAA,10");
+  expect_failure("they are long", [&] { EXPECT_NE(total, "100 USD") << "they are long"; });
 }
 
 TEST(RowChoices, ThatAValueWouldUndoLeaveTheirLineUnvalued) {

@@ -110,7 +110,9 @@ void reopen_choices(Draft& draft) {
     const Rule* old = rule_of(draft.layout, use);
     Rule rule = old != nullptr ? *old : Rule{use.identity ? Effect::kCount : Effect::kUnclear};
     rule.open = true;
-    set_own_rule(draft, index, {rule, why});
+    // To count it overrules its checks, so one that fails must be seen.
+    const std::string doubt = use.holding ? draft.reading->holdings[*use.holding].doubt : "";
+    set_own_rule(draft, index, {rule, doubt.empty() ? why : doubt});
   };
   for (std::size_t index = 0; index < draft.reading->rows.size(); ++index) {
     const RowReading& use = draft.reading->rows[index];
@@ -162,6 +164,10 @@ void reconcile_rows(Draft& draft) {
       set_own_rule(draft, index, {rule});
     } else if (is_left_out && use.has_own_rule) {
       set_own_rule(draft, index, {{.effect = Effect::kSkip, .open = true}});
+    } else if (use.effect == Effect::kCash && use.is_in_section && !use.has_own_rule) {
+      const bool is_open = !draft.used.contains(draft.line_id(index));
+      set_own_rule(draft, index,
+                   {{rule.effect, rule.argument, is_open}, "does the title above apply to this cash?"});
     }
   }
 }

@@ -29,7 +29,7 @@ bool ends_like_option(std::string_view key) {
   const std::size_t letter = key.find_last_not_of("0123456789.");
   if (letter == std::string::npos) return false;
   if (letter + 1 < key.size()) return letter > 6 && (key[letter] == 'C' || key[letter] == 'P');
-  return Words{"c p ce pe call put"}.are(key.substr(key.find_last_of("0123456789") + 1));
+  return Words{"c p call put"}.are(key.substr(key.find_last_of("0123456789") + 1));
 }
 
 Guess guess_word(const Column& column, const std::string& key, bool has_sides, bool has_longs,
@@ -198,8 +198,9 @@ std::string doubt_of_multiplier(const Holding& holding, const Row& row, const Ro
   const bool is_near_par = std::fmod(quantity, 1000) == 0 && quote.price > 60 && quote.price < 140;
   const bool may_be_face =
       quantity >= 1000 && std::fmod(quantity, 100) == 0 && quote.price > 20 && quote.price < 160;
-  const bool has_bonds_name =
-      (digits > 4 && holding.key.size() > 8) || holding.name.find('%') != std::string::npos;
+  const bool is_cusip_or_isin =
+      digits > 4 && (holding.key.size() == 9 || holding.key.size() == 12) && holding.key.back() <= '9';
+  const bool has_bonds_name = is_cusip_or_isin || holding.name.find('%') != std::string::npos;
   if ((is_near_par && (digits > 1 || std::ranges::any_of(row.cells, is_cost_in_percent))) ||
       (may_be_face && has_bonds_name) || std::ranges::any_of(row.cells, is_price_in_percent))
     return "a bond, priced in percent? The feed gives no multiplier";

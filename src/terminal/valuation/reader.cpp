@@ -225,6 +225,7 @@ class Reader {
     if (rule == nullptr && !holds_symbols && fits_skipped_table()) return;
     const std::vector<std::string> unlisted =
         holds_symbols ? apply_values(use, verdict) : std::vector<std::string>();
+    use.is_in_section = section_ != Effect::kCount;
     if (section_ == Effect::kSkip && use.identity) verdict.effect = Effect::kSkip;
     if (use.identity && verdict.counts()) verdict.apply({section_});
     const bool is_contradicted = rule != nullptr && use.has_own_rule && verdict.contradicts(*rule);

@@ -17,6 +17,7 @@ struct RowReading {
   std::optional<RowIdentity> identity;  ///< If it has a symbol and a quantity.
   RowIdentity line_identity;            ///< If it has not.
   bool shares_wording = false;          ///< Another row has its key in the lines.
+  bool is_in_section = false;           ///< Below a title that negates or skips holdings.
   bool has_own_rule = false;            ///< The layout's rows have it.
   bool is_ruled = false;                ///< The layout's lines or rows have it.
   std::optional<std::size_t> holding;   ///< Its index among the holdings.

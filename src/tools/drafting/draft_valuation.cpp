@@ -196,7 +196,8 @@ DraftedRules draft_valuation(const importer::InputFile& file, const importer::So
       for (RuleColumn& column : *columns) column.add(row, source.decimal_mark.value_or('.'));
     }
   });
-  nlohmann::ordered_json rules = {{"price", nlohmann::json::array()}, {"no_value", {"0"}}};
+  nlohmann::ordered_json rules = {{"price", nlohmann::json::array()},
+                                  {"no_value", nlohmann::ordered_json::array({"0", "-1"})}};
   const RuleColumn* currency = currencies.empty() ? nullptr : currencies.data();
   const std::string doubt = named.empty() ? doubt_on_currency(source, prices, currency) : "";
   if (!doubt.empty()) return propose_none(doubt);
@@ -207,7 +208,9 @@ DraftedRules draft_valuation(const importer::InputFile& file, const importer::So
     return propose_none(in_quotes(multipliers.front().field->name) + " is not a plain multiplier");
   for (const RuleColumn& price : prices) {
     rules["price"].push_back(price.field->name);
-    for (const std::string& mark : price.marks) rules["no_value"].push_back(mark);
+    for (const std::string& mark : price.marks) {
+      if (mark != "-1") rules["no_value"].push_back(mark);
+    }
     price.describe("price", notes);
   }
   if (!named.empty()) rules["default_currency"] = named;

@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "base/os/scratch_folder.h"
+#include "expected_failure.h"
 #include "tools/drafting/draft_schema.h"
 #include "tools/drafting/draft_source.h"
 #include "tools/importer/source_reader.h"
@@ -376,7 +377,7 @@ TEST_F(Draft, SeesWhatASpreadsheetOrAStrayQuoteHasDone) {
 TEST_F(Draft, ProposesValuationRulesFromNames) {
   EXPECT_EQ(
       rules_for("Name,Ticker,Strike,Close,Last Sale,Ccy,Multiplier,Lot Size\nAlpha,AAA,5,1,2,USD,100,10\n"),
-      R"({"price":["Last Sale","Close"],"no_value":["0"],"currency":"Ccy","multiplier":"Multiplier","name":"Name"})");
+      R"({"price":["Last Sale","Close"],"no_value":["0","-1"],"currency":"Ccy","multiplier":"Multiplier","name":"Name"})");
   EXPECT_EQ(schema.fields[kKeyField].name, "Ticker");
   EXPECT_THAT(notes, HasSubstr("The multiplier 'Multiplier' runs from 100 to 100"));
   EXPECT_THAT(rules_for("symbol,bid,ask\nAAA,1,2\n"), HasSubstr(R"("price":["bid"])"));
@@ -388,13 +389,14 @@ TEST_F(Draft, TakesNoMarkForAPriceOrAMultiplier) {
   for (const std::string mark :
        {"-1", "-1.00", "-9999", "999999.99", "2147483647", "-2147483648", "214748.3647", "4294967295"}) {
     EXPECT_THAT(rules_for("symbol,last\nAAA," + mark + "\nBBB,20.5\n"),
-                HasSubstr(R"("no_value":["0",")" + mark + "\"]"));
+                HasSubstr(R"("no_value":["0",")" + (mark == "-1" ? mark : R"(-1",")" + mark) + "\"]"));
     EXPECT_THAT(drafted("symbol,close,multiplier\nAAA,5," + mark + "\nBBB,5,50\n"),
                 testing::StartsWith("AAA 5  / BBB 5 50"));
     EXPECT_THAT(notes, HasSubstr("Took " + mark));
   }
   for (const std::string price : {"-10", "-0.10", "-37.63", "99.99", "9999"})
-    EXPECT_THAT(rules_for("symbol,last\nAAA," + price + "\n"), HasSubstr(R"("no_value":["0"])")) << price;
+    EXPECT_THAT(rules_for("symbol,last\nAAA," + price + "\n"), HasSubstr(R"("no_value":["0","-1"])"))
+        << price;
   rules_for("symbol,last\nAAA,-5\n");
   EXPECT_THAT(notes, HasSubstr("If a negative one stands for no value"));
   EXPECT_EQ(rules_for("symbol,close,multiplier\nAAA,5,50 USD\n"), "");
@@ -424,10 +426,15 @@ TEST_F(Draft, ProposesOnlyACurrencyThatItCanName) {
   EXPECT_THAT(rules_for("Ticker,\"Price (RMB, CNY)\"\nAAA,70.5\n"), Not(HasSubstr("currency")));
 }
 
+TEST_F(Draft, TakesNoPenceForPounds) {
+  const std::string rules = rules_for("symbol,last,currency\nVOD,70.5,GBP\n");
+  expect_failure("as pounds", [&] { EXPECT_EQ(rules, "") << "they are valued as pounds"; });
+}
+
 // A limit: the file shows nothing that could tell these from prices.
 TEST_F(Draft, TakesAnUnusualMarkAndPenceBesidePoundsAsWritten) {
   EXPECT_EQ(rules_for("symbol,last,currency\nVOD,70.5,GBP\nAAA,12345,GBP\n"),
-            R"({"price":["last"],"no_value":["0"],"currency":"currency"})");
+            R"({"price":["last"],"no_value":["0","-1"],"currency":"currency"})");
   EXPECT_THAT(notes, HasSubstr("runs from 70.5 to 12345.0"));
 }
 
