@@ -129,9 +129,8 @@ def test_an_answer_moves_no_question_and_replaces_no_other_menu(page):
 
 def test_a_filter_that_an_earlier_release_saved_outlasts_another_option(page):
     page.open("Book,Symbol,Quantity\nMine,AAPL,1\nHers,MSFT,1\n", "Check how")
-    page.run(
-        "sessionStorage.own = JSON.stringify({...JSON.parse(sessionStorage.own), options: {only: 'Book=Mine'}})"
-    )
+    earlier = "{...JSON.parse(sessionStorage.own), options: {only: 'Book=Mine'}}"
+    page.run(f"sessionStorage.own = JSON.stringify({earlier})")
     page.reload("Options (1)")
     page.find("#options summary").click()
     page.find("[name=currency]").send_keys("USD", Keys.TAB)

@@ -161,6 +161,16 @@ RuleColumns price_columns(const importer::Source& source, const Schema& schema) 
   return prices;
 }
 
+void propose_prices(const RuleColumns& prices, nlohmann::ordered_json& rules, Notes& notes) {
+  for (const RuleColumn& price : prices) {
+    rules["price"].push_back(price.field->name);
+    for (const std::string& mark : price.marks) {
+      if (mark != "-1") rules["no_value"].push_back(mark);
+    }
+    price.describe("price", notes);
+  }
+}
+
 void propose_multiplier(const RuleColumn& multiplier, nlohmann::ordered_json& rules, DraftedRules& draft,
                         Notes& notes) {
   const std::string& name = multiplier.field->name;
@@ -206,13 +216,7 @@ DraftedRules draft_valuation(const importer::InputFile& file, const importer::So
   if (!multipliers.empty() &&
       (multipliers.front().field->type == FieldType::kText || is_decorated(multipliers.front().field->name)))
     return propose_none(in_quotes(multipliers.front().field->name) + " is not a plain multiplier");
-  for (const RuleColumn& price : prices) {
-    rules["price"].push_back(price.field->name);
-    for (const std::string& mark : price.marks) {
-      if (mark != "-1") rules["no_value"].push_back(mark);
-    }
-    price.describe("price", notes);
-  }
+  propose_prices(prices, rules, notes);
   if (!named.empty()) rules["default_currency"] = named;
   if (named.empty() && currency != nullptr) rules["currency"] = currency->field->name;
   if (named.empty() && currency == nullptr)

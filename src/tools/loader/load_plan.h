@@ -20,6 +20,8 @@ enum class Objection : std::uint8_t {
   kKeyBetween,  ///< A key to drop is in the file, as a line that the source takes for no record.
   kUnsteady,
   kOtherUnit,
+  kRounded,
+  kRespelledKey,
   kNotMarked,  ///< A key to purge is not one that the source has marked.
 };
 

@@ -23,6 +23,14 @@ constexpr std::size_t kLeastApart = 10;
 /// of at least this many.
 constexpr double kTenfoldMove = 1.25;
 constexpr std::size_t kLeastTenfold = 10;
+/// Fewer values may all have moved to the nearest round number by chance.
+constexpr std::size_t kLeastRounded = 20;
+
+bool is_rounding(std::int64_t before, std::int64_t after) {
+  double step = 1;
+  for (std::int64_t rest = after; rest != 0 && rest % 10 == 0; rest /= 10) step *= 10;
+  return step > 1 && 2 * std::abs(static_cast<double>(after) - static_cast<double>(before)) <= step;
+}
 
 }  // namespace
 
@@ -34,6 +42,10 @@ void Magnitudes::add(std::size_t index, FieldIndex field, const Value& live, con
     return;
   Column& column = columns_[field];
   ++column.compared;
+  if (*before != *after) {
+    ++column.changed;
+    if (is_rounding(*before, *after)) ++(*after > *before ? column.rounded_up : column.rounded_down);
+  }
   const double ratio = static_cast<double>(*after) / static_cast<double>(*before);
   if (ratio >= 1 / kDaysMove && ratio <= kDaysMove) ++column.steady;
   if (ratio < 0 || (ratio >= 1 / kDaysMove && ratio <= kDaysMove)) return;
@@ -62,8 +74,16 @@ bool Magnitudes::is_change_of_unit(const Column& column, int power) {
 void Magnitudes::check() const {
   for (const FieldIndex index : file_.fields) {
     const Field& field = schema_.fields[index];
-    for (const auto& [power, move] : columns_[index].moves) {
-      if (!is_change_of_unit(columns_[index], power)) continue;
+    const Column& column = columns_[index];
+    if (column.changed >= kLeastRounded && column.rounded_up + column.rounded_down == column.changed &&
+        std::min(column.rounded_up, column.rounded_down) >= kLeastValues) {
+      throw LoadRefused(Objection::kRounded,
+                        fmt::format("all {} new values of {} are the feed's own, rounded as a spreadsheet "
+                                    "would. If they are right, give --trust-file",
+                                    column.changed, in_quotes(field.name)));
+    }
+    for (const auto& [power, move] : column.moves) {
+      if (!is_change_of_unit(column, power)) continue;
       throw LoadRefused(
           Objection::kOtherUnit,
           fmt::format("{} values of {} are about {:.0f} times {} than the feed's, so they may be in "

@@ -18,7 +18,7 @@ class Magnitudes {
 
   /// For the file's record of that index.
   void add(std::size_t index, FieldIndex field, const Value& live, const Value& given);
-  /// Throws LoadRefused if a column seems to be in another unit than the feed's.
+  /// Throws LoadRefused if a column seems to be in another unit than the feed's, or to be the feed's rounded.
   void check() const;
 
  private:
@@ -33,6 +33,9 @@ class Magnitudes {
   struct Column {
     std::size_t compared = 0;
     std::size_t steady = 0;
+    std::size_t changed = 0;
+    std::size_t rounded_up = 0;
+    std::size_t rounded_down = 0;
     std::map<int, Move> moves;  ///< By the power.
   };
 

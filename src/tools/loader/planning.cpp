@@ -10,6 +10,7 @@
 #include "base/record/text.h"
 #include "tools/loader/magnitudes.h"
 #include "tools/loader/old_series.h"
+#include "tools/loader/respelled_keys.h"
 #include "tools/loader/steadiness.h"
 
 namespace kestrel::loader {
@@ -54,6 +55,8 @@ class WritePlanner {
     const bool is_part = file_.lists() && !rules.replace && file_.source.has_header;
     steadiness_.check(is_part ? feed_.counts()[file_.number.value()].listed : 0);
     magnitudes_.check();
+    for (const std::size_t index : new_keys_)
+      check_not_respelled(keys[index], keys, file_.number.value(), feed_);
   }
 
  private:
@@ -61,6 +64,7 @@ class WritePlanner {
     const std::string_view key = file_.content.records.key(index);
     LoadSummary& summary = plan_.summary;
     if (!live && !file_.lists()) return summary.unknown.add(key);
+    if (!live) new_keys_.push_back(index);
     const std::uint32_t air_bytes = air_bytes_of(index, live);
     const bool may_list = file_.lists() && feed_.may_roll(key);
     const std::optional<loads::Membership> member =
@@ -98,6 +102,7 @@ class WritePlanner {
   const SourcedFile& file_;
   const FeedView& feed_;
   LoadPlan& plan_;
+  std::vector<std::size_t> new_keys_;  ///< By their places in the file.
   Magnitudes magnitudes_{feed_.schema, file_.content};
   Steadiness steadiness_{feed_.schema, file_.source, file_.content};
 };
