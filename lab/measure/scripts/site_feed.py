@@ -87,7 +87,7 @@ class SiteFeed:
             action,
             old.name,
             *where,
-            f"--config={self.servers[0].config}",
+            f"--config={next(server for server in self.servers if server is not old).config}",
             f"--out={bundle}",
         ], bundle
 
