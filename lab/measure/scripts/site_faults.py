@@ -4,7 +4,8 @@
 A story has three to eight faults, at most one old or empty disk, and sometimes a change of the servers. The
 script then notes whether a majority goes on by itself, mends everything, and demands a healthy feed with no
 recovery or confirmation. Exits with 1 if that does not come, or if any server lacks a write. A moved
-server counts as the story's empty disk.
+server counts as an empty disk too, so beside a move the struck disk is empty, and a recovery is run if the feed
+asks for one. No write may be lost even then.
 """
 
 import argparse
@@ -35,7 +36,7 @@ class Faults:
     def __init__(self, feed: SiteFeed, dice: random.Random) -> None:
         self.feed, self.sites, self.dice = feed, feed.sites, dice
         self.paused: set[Server] = set()
-        self.disk_struck = False
+        self.disk_struck = self.beside_move = False
         self.kinds: list[Callable[[Server], None]] = [self.kill, self.restart, self.restart, self.stop]
         self.kinds += [self.pause, self.cut_off, self.cut_one_way, self.lose_site, self.restart_site]
         self.kinds += [self.restart_all, self.empty_disk, self.old_disk, self.old_disk]
@@ -45,6 +46,8 @@ class Faults:
         if kind in (self.empty_disk, self.old_disk):
             if self.disk_struck:
                 kind = self.restart
+            elif self.beside_move:
+                kind = self.empty_disk
             self.disk_struck = True
         print(time.strftime("%T"), kind.__name__, server.name, file=sys.stderr, flush=True)
         kind(server)
@@ -174,6 +177,24 @@ class Change:
         return False
 
 
+def recover_if_asked(feed: SiteFeed) -> bool:
+    for server in feed.servers:
+        state = server.status().get("log", {}).get("member", "")
+        if "have lost their logs" in state and state.endswith(f"`kestrel recover` on {server.name}"):
+            server.stop()
+            version = kestrel("recover", server.config, check=False).stdout.split()[-1]
+            kestrel(
+                "recover",
+                server.config,
+                "--accept-loss-after",
+                version,
+                "--root",
+                feed.feed.folder / "root.key",
+            )
+            return True
+    return False
+
+
 def tell_story(feed: SiteFeed, dice: random.Random, counts: Counter[str]) -> None:
     faults, first = Faults(feed, dice), len(feed.acknowledged)
     for server in feed.servers:
@@ -181,7 +202,7 @@ def tell_story(feed: SiteFeed, dice: random.Random, counts: Counter[str]) -> Non
             faults.copy_disk(server)
     changes = [Change(feed, dice)] if dice.random() < 0.3 else []
     counts["changes"] += len(changes)
-    faults.disk_struck = any(not change.removes for change in changes)  # A moved server's disk is empty.
+    faults.beside_move = any(not change.removes for change in changes)
     for _ in range(dice.randint(3, 8)):
         counts.update(["faults", faults.strike()])
         time.sleep(dice.choice(PAUSES_S))
@@ -193,6 +214,8 @@ def tell_story(feed: SiteFeed, dice: random.Random, counts: Counter[str]) -> Non
     def is_healthy() -> bool:
         faults.start_all_but([])
         time.sleep(0.3)
+        if faults.beside_move and faults.disk_struck:
+            counts["recoveries"] += recover_if_asked(feed)
         if changes:
             changes[:] = [change for change in changes if not change.is_done()]
             return False
