@@ -2,6 +2,8 @@
 
 import re
 import shutil
+import signal
+import time
 
 import pytest
 import redis
@@ -77,6 +79,29 @@ def test_replace_succeeds_only_with_a_quorum_though_it_has_only_just_gone(make_f
     kestrel("replace", "--config", first.config, gone.name, "--confirm-off")
     wait_until(lambda: restarted.status().get("ready"), "the restarted server")
     assert restarted.redis().hget("K0001", "volume") == "12"
+
+
+def test_two_of_three_go_on_when_one_dies_just_as_a_pause_of_another_ends(make_feed):
+    dead, other, paused = make_feed(servers=3).servers
+    paused.signal(signal.SIGSTOP)
+    time.sleep(8)
+    dead.kill()
+    paused.signal(signal.SIGCONT)
+    publish(other, 12)
+
+
+@pytest.mark.parametrize("leads", [True, False])
+def test_a_planned_restart_beside_a_paused_server_needs_no_operator(make_feed, leads):
+    feed = make_feed(servers=3)
+    leaders = [each["name"] for each in members(feed.servers[0])["members"] if each["leads"]]
+    leader, follower, paused = sorted(feed.servers, key=lambda server: server.name not in leaders)
+    paused.signal(signal.SIGSTOP)
+    time.sleep(6)
+    publish(leader, 11)
+    restarted = leader if leads else follower
+    restarted.stop()
+    restarted.start()
+    publish(restarted, 12)
 
 
 def test_an_unspent_permit_does_not_hide_the_loss_of_two_disks(make_feed):

@@ -19,7 +19,7 @@ import pytest
 import harness
 from harness import BUILD, DEADLINE_S, ROOT, wait_until
 from rig.programs import run
-from server_rig import members, standbys
+from server_rig import standbys
 from test_python_package import SCHEMA
 from test_rolls import deliver_late, intercepted
 from test_silent_publishers import feed_with_a_deadline
@@ -283,10 +283,7 @@ def test_every_batch_applies_once_and_in_order_while_servers_die_and_pause(make_
         send(300)
         sent[-1].result(DEADLINE_S)
         paused.process.send_signal(signal.SIGCONT)
-        send(200)
-        # The pause took it off the voters, and three servers survive one fault at a time.
-        wait_until(lambda: all(each["writes"] for each in members(other)["members"]), "three voters")
-        send(100)
+        send(300)
         broadcaster.kill()
         send(300)
     receipts = [outcome.result(0) for outcome in sent]

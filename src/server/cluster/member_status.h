@@ -112,6 +112,7 @@ struct MemberStatus {
   bool list_stored = true;         ///< It will start again with that list.
   config::ServerList logged_list;  ///< Once surveyed: the one in its log, which may not be committed.
   Version trimmed = 0;             ///< While it writes: its log has the entries after this one.
+  bool stopping = false;           ///< It is about to stop, and could not join again beside a silent voter.
 };
 
 /// By each server's place in the list. Empty where a supervisor did not answer.

@@ -150,6 +150,11 @@ void OwnStatus::hold_on(bool holds_on) {
   status_.holds_on = holds_on;
 }
 
+void OwnStatus::note_stopping() {
+  const std::scoped_lock lock(mutex_);
+  status_.stopping = true;
+}
+
 void OwnStatus::note_damage(bool damaged) {
   const std::scoped_lock lock(mutex_);
   status_.damaged = damaged;

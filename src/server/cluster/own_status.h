@@ -52,6 +52,7 @@ class OwnStatus {
   void note_trimmed(Version trimmed);
   void failed_to_write(const Voters& voters);
   void hold_on(bool holds_on);
+  void note_stopping();
   void note_damage(bool damaged);
   /// A learner could not use the copy that this member sent.
   void doubt_copy() { copy_doubted_ = true; }

@@ -27,7 +27,7 @@ void RollCall::take(etcd_log::EtcdClient& leader, Instant began) {
   ServerSet voters = voters_of({members}, settings_).latest;
   std::vector<ServerSet> heard;
   // A site's servers fall silent together, and the feed cannot bear a restart until all of them are removed.
-  while (const std::optional<std::size_t> chosen = rule_.choose(statuses, voters, began)) {
+  while (const std::optional<std::size_t> chosen = rule_.choose(statuses, voters, began, links_.halted())) {
     if (heard.empty()) heard = heard_by_others(statuses, voters & ~answering(statuses));
     if (std::ranges::any_of(heard, [&](ServerSet each) { return each.test(*chosen); })) {
       rule_.pardon(*chosen);
@@ -39,6 +39,12 @@ void RollCall::take(etcd_log::EtcdClient& leader, Instant began) {
     voters.reset(*chosen);
   }
   yield_to_better_linked(leader, members, statuses, began);
+}
+
+bool RollCall::keeps_silent_spare(ServerSet voters) {
+  if (voters.count() != 3 || majority_of(settings_.members.size()) >= voters.count()) return false;
+  const ServerSet silent = voters & ~answering(links_.ask_all());
+  return silent.count() == 1 && (silent & links_.halted()).none();
 }
 
 void RollCall::remove_stray(etcd_log::EtcdClient& leader, const etcd::Member& stray) {

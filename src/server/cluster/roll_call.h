@@ -14,7 +14,9 @@ class RollCall {
 
   /// Call often while `leader` leads an open log. Silence counts from `began`, when its last write did.
   void take(etcd_log::EtcdClient& leader, Instant began);
-  /// Call when it does not, since a server may come and go unseen meanwhile.
+  /// Whether one of those voters is silent, and keeps its vote for long unless another server is stopping.
+  bool keeps_silent_spare(ServerSet voters);
+  /// Call when this member does not lead, since a server may come and go unseen meanwhile.
   void forget() {
     rule_ = {};
     compared_at_.reset();

@@ -2,8 +2,11 @@
 
 namespace kestrel::cluster {
 
-std::optional<std::size_t> SilentVoters::choose(const MemberStatuses& statuses, ServerSet voters,
-                                                Instant now) {
+std::optional<std::size_t> SilentVoters::choose(const MemberStatuses& statuses, ServerSet voters, Instant now,
+                                                ServerSet halted) {
+  const bool one_is_stopping =
+      std::ranges::any_of(statuses, [](const auto& each) { return each && each->stopping; });
+  const bool keeps_spare = voters.count() == 3 && !one_is_stopping;
   std::optional<std::size_t> chosen;
   std::size_t writers = 0;
   bool clogged = false;
@@ -15,7 +18,8 @@ std::optional<std::size_t> SilentVoters::choose(const MemberStatuses& statuses, 
     const bool idle = voters[server] && (!status || status->phase < Phase::kStarting);
     std::optional<Instant>& since = idle_since_.at(server);
     since = idle ? std::optional(since.value_or(now)) : std::nullopt;
-    if (since && now - *since >= kPatience && !chosen) chosen = server;
+    const Duration patience = keeps_spare && !status && !halted[server] ? kLastSparePatience : kPatience;
+    if (since && now - *since >= patience && !chosen) chosen = server;
   }
   // A silent server's member may be running, and may be what gives the log its quorum.
   const bool spare = voters.count() > majority_of(statuses.size()) && writers >= majority_of(voters.count());

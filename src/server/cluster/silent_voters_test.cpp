@@ -6,7 +6,7 @@ namespace kestrel::cluster {
 namespace {
 
 constexpr Instant kFirstRollCall;
-constexpr Instant kLaterRollCall = kFirstRollCall + SilentVoters::kPatience;
+constexpr Instant kLaterRollCall = kFirstRollCall + SilentVoters::kLastSparePatience;
 
 MemberStatus writer() { return {.phase = Phase::kVoting, .writes = true}; }
 
@@ -21,6 +21,21 @@ TEST(SilentVoters, AreRemovedDownToAMajorityOfTheServers) {
   EXPECT_EQ(chosen_in_the_end({writer(), {}, writer(), {}, writer()}, 0b11111), 1);
   EXPECT_EQ(chosen_in_the_end({writer(), {}, writer(), {}, writer()}, 0b11101), 3);
   EXPECT_FALSE(chosen_in_the_end({writer(), {}, writer(), {}, {}}, 0b10101));
+}
+
+TEST(SilentVoters, OneOfThreeKeepsItsVoteThroughAPause) {
+  const auto goes_soon = [](const MemberStatuses& statuses, ServerSet voters, ServerSet halted = {}) {
+    SilentVoters rule;
+    rule.choose(statuses, voters, kFirstRollCall, halted);
+    return rule.choose(statuses, voters, kFirstRollCall + SilentVoters::kPatience, halted).has_value();
+  };
+  MemberStatus stopping = writer();
+  stopping.stopping = true;
+  EXPECT_FALSE(goes_soon({writer(), writer(), {}}, 0b111));
+  EXPECT_TRUE(goes_soon({writer(), writer(), {}}, 0b111, 0b100));
+  EXPECT_TRUE(goes_soon({writer(), writer(), MemberStatus()}, 0b111));
+  EXPECT_TRUE(goes_soon({writer(), stopping, {}}, 0b111));
+  EXPECT_TRUE(goes_soon({writer(), writer(), writer(), {}, {}}, 0b1111));
 }
 
 TEST(SilentVoters, IncludeOneWhoseMemberHasStoppedButNoneWhoseMemberRuns) {
@@ -47,7 +62,7 @@ TEST(SilentVoters, StayIfAnyServerHasHeardThemMeanwhile) {
   rule.choose({writer(), writer(), writer()}, 0b111, kFirstRollCall);
   EXPECT_FALSE(rule.choose(silent, 0b111, kLaterRollCall));
   rule.pardon(2);
-  EXPECT_FALSE(rule.choose(silent, 0b111, kLaterRollCall + SilentVoters::kPatience));
+  EXPECT_FALSE(rule.choose(silent, 0b111, kLaterRollCall + SilentVoters::kLastSparePatience));
 }
 
 }  // namespace

@@ -90,11 +90,22 @@ class Supervisor::Parts {
       os::pause(stop, rest);
     }
     if (member_) {
+      if (open_) await_removal_of_silent_voter();
       if (open_ && has_sites()) commit_off(*member_->client, own_name(), kProbeTimeout);
       hand_over_leadership();
       vote_until_removed();
     }
     stop_member();
+  }
+
+  /// If this server stopped beside a silent voter, the feed would wait for that one even after its return.
+  void await_removal_of_silent_voter() {
+    status_.note_stopping();
+    const Instant deadline = os::local_now() + SilentVoters::kPatience;
+    while (os::local_now() < deadline && roll_call_.keeps_silent_spare(voters().latest)) {
+      if (!status_.get().follows) roll_call_.take(*member_->client, os::local_now());
+      os::sleep_until(os::local_now() + kBusyInterval);
+    }
   }
 
   /// A server that the list has dropped counts among the voters until the leader has removed its member. If

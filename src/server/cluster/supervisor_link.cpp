@@ -51,6 +51,7 @@ std::optional<MemberStatus> read_status(const supervision::MemberStatus& message
   }
   status.list_stored = message.list_stored();
   status.trimmed = message.trimmed();
+  status.stopping = message.stopping();
   status.branch = message.branch();
   status.unbroken = message.unbroken();
   status.reached = message.reached();
@@ -100,6 +101,7 @@ supervision::MemberStatus write_status(const MemberStatus& status) {
   message.set_logged_list(config::encode_server_list(status.logged_list));
   message.set_list_stored(status.list_stored);
   message.set_trimmed(status.trimmed);
+  message.set_stopping(status.stopping);
   message.set_branch(status.branch);
   message.set_unbroken(status.unbroken);
   message.set_reached(status.reached);
@@ -190,9 +192,22 @@ std::optional<MemberStatus> SupervisorLinks::ask(std::size_t server, Duration ti
   supervision::Request request = links_[server].envelope;
   request.set_about_links(about_links);
   request.set_list(announced_);
-  const auto message = etcd_log::call(*links_[server].stub, &Stub::Ask, request, timeout);
-  if (!message) etcd_log::reconnect_now(*links_[server].channel);
-  return message ? read_status(*message) : std::nullopt;
+  grpc::ClientContext context;
+  context.set_deadline(etcd_log::rpc_deadline(timeout));
+  supervision::MemberStatus message;
+  const grpc::Status outcome = links_[server].stub->Ask(&context, request, &message);
+  // gRPC has no code for a closed port. A supervisor refuses this call only when it hangs.
+  halted_.at(server) = outcome.error_code() == grpc::FAILED_PRECONDITION ||
+                       outcome.error_message().find("Connection refused") != std::string::npos;
+  if (outcome.ok()) return read_status(message);
+  etcd_log::reconnect_now(*links_[server].channel);
+  return std::nullopt;
+}
+
+ServerSet SupervisorLinks::halted() const {
+  ServerSet servers;
+  for (std::size_t server = 0; server < links_.size(); ++server) servers[server] = halted_.at(server);
+  return servers;
 }
 
 bool SupervisorLinks::obtain_promise(std::size_t server, const MemberStatus& reported,

@@ -41,6 +41,8 @@ class SupervisorLinks {
   /// `clogged` is filled in only for a call `about_links`.
   std::optional<MemberStatus> ask(std::size_t server, Duration timeout = kAskTimeout,
                                   bool about_links = false);
+  /// Those whose last call found them ended or hung. A firewall can feign that, so no proof may rest on it.
+  [[nodiscard]] ServerSet halted() const;
   bool obtain_promise(std::size_t server, const MemberStatus& reported, const Promise& promise);
   /// The best log on that server's disk, without its members.
   std::optional<StoredLog> read_log(std::size_t server, const std::stop_token& stop);
@@ -80,6 +82,7 @@ class SupervisorLinks {
 
   std::vector<Link> links_;
   std::string announced_;
+  std::array<std::atomic<bool>, config::kMostServers> halted_{};
   std::vector<std::future<bool>> searches_;  ///< For each server whose last call timed out.
 };
 
