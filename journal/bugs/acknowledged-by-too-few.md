@@ -18,6 +18,9 @@ A server that is added or moved starts with that note, so that a new site stops 
 **Rejected.** A refused connection could show that a server has crashed, but a firewall gives the same answer for one that runs. Three servers need no count while two of them vote,
 but etcd cannot make a removal conditional, so they are counted too.
 
+**What no rule can mend.** If a whole majority's disks are bad and one of them is an old copy, a write can be lost without notice. That is two missing logs and an old disk of five,
+or one server confirmed off and an old disk of three. The servers then see exactly what they would if the write had never been made and the copy were current, and in that case P6 has them go on.
+
 **Cost.** Where one site has a majority, a crash or a cut of the other stops publishing until it returns or the operator confirms it off. Writes of the first 2 s then end with an unknown outcome.
 With three of five left, a restart of one stops acknowledgements until it has rejoined. A server that has been added and not started counts as a failed one.
 

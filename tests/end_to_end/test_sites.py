@@ -179,3 +179,15 @@ def test_a_server_that_only_the_leader_cannot_hear_keeps_its_vote(make_sites):
     time.sleep(7)
     assert seats(witness) == ["voter"] * 3
     wait_until(lambda: all(each["writes"] for each in members(witness)["members"]), "a leader for all")
+
+
+def test_the_only_server_that_reaches_both_others_can_restart(make_sites):
+    sites = make_sites("1,1,1", "2,2,2")
+    first, middle, last = sites.servers
+    writer = Publisher([middle])
+    writer.advance()
+    sites.order("block", [first.host, last.host], [first.host, last.host])
+    middle.kill()
+    sites.start(middle)
+    writer.advance()
+    writer.check(middle)

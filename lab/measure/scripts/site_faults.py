@@ -4,8 +4,8 @@
 A story has three to eight faults, at most one old or empty disk, and sometimes a change of the servers. The
 script then notes whether a majority goes on by itself, mends everything, and demands a healthy feed with no
 recovery or confirmation. Exits with 1 if that does not come, or if any server lacks a write. A moved
-server counts as an empty disk too, so beside a move the struck disk is empty, and a recovery is run if the feed
-asks for one. No write may be lost even then.
+server counts as an empty disk too, so beside a move the struck disk is empty, and a recovery is run if the
+feed asks for one. No write may be lost even then.
 """
 
 import argparse
@@ -191,6 +191,8 @@ def recover_if_asked(feed: SiteFeed) -> bool:
                 "--root",
                 feed.feed.folder / "root.key",
             )
+            for other in feed.servers:  # A disk from before a recovery may rightly ask for an operator.
+                shutil.rmtree(other.bundle / "copy", ignore_errors=True)
             return True
     return False
 

@@ -267,6 +267,12 @@ Decision DiskRule::wait_for(ServerSet servers, std::string_view what) const {
   return {Action::kWait, fmt::format("no quorum: waiting for {} to {}", names_of(servers), what)};
 }
 
+Decision DiskRule::wait_for_answers(ServerSet silent) const {
+  Decision decision = wait_for(silent, "answer");
+  decision.awaits_silent = true;
+  return decision;
+}
+
 Decision DiskRule::decide(const MemberStatuses& statuses, Instant now) {
   last_trouble_ = std::exchange(trouble_, Trouble::kNone);
   if (statuses[self_]->phase == Phase::kVoting) return decide_voting(statuses, now);
@@ -287,7 +293,8 @@ Decision DiskRule::decide_voting(const MemberStatuses& statuses, Instant now) {
     decision.reason = kLeaderOutOfReach;
   } else if (silent.any() && !may_spare_the_silent(statuses, self_)) {
     // No seed is possible, and a running member may yet regain its quorum.
-    decision.reason = wait_for(silent, "answer").reason;
+    decision = wait_for_answers(silent);
+    decision.holds_on = true;
   } else {
     return decide_outage(statuses, now);
   }
@@ -359,7 +366,7 @@ Decision DiskRule::decide_seeding(const MemberStatuses& statuses) const {
   const std::optional<std::size_t> best = best_log(statuses);
   const ServerSet silent = those(statuses, is_silent);
   if (silent.any() && !(best && can_spare_the_silent(statuses, *statuses[*best])))
-    return wait_for(silent, "answer");
+    return wait_for_answers(silent);
   if (const ServerSet busy = those(statuses, is_busy); busy.any())
     return wait_for(busy, "start a log, or to stop");
   // As when servers are excused, a new generation must be promised on a majority of the disks.

@@ -20,6 +20,7 @@ struct Decision {
   std::size_t sponsor = 0;
   Promise promise;
   bool holds_on = false;  ///< For its status.
+  bool awaits_silent = false;
 };
 
 /// Of the servers that answer, the one from whose disk a recovery would lose least. Nothing while one of them
@@ -72,6 +73,7 @@ class DiskRule {
   Duration endure(Trouble trouble, Instant now);
   [[nodiscard]] std::string names_of(ServerSet servers, std::string_view separator = ", ") const;
   [[nodiscard]] Decision wait_for(ServerSet servers, std::string_view what) const;
+  [[nodiscard]] Decision wait_for_answers(ServerSet silent) const;
 
   std::vector<std::string> names_;
   std::size_t self_;

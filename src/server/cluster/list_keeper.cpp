@@ -43,10 +43,16 @@ void ListKeeper::store() {
   }
 }
 
-bool ListKeeper::hears(const std::string& name, Duration timeout) {
+std::optional<MemberStatus> ListKeeper::ask(const std::string& name, Duration timeout) {
   const std::shared_lock lock(changing_);
   const std::optional<std::size_t> server = settings_.list().place_of(name);
-  return server && links_.ask(*server, timeout);
+  return server ? links_.ask(*server, timeout) : std::nullopt;
+}
+
+bool ListKeeper::pass_promise(const supervision::Request& request) {
+  const std::shared_lock lock(changing_);
+  const std::optional<std::size_t> server = settings_.list().place_of(request.absent());
+  return server && links_.send_promise(*server, request);
 }
 
 }  // namespace kestrel::cluster

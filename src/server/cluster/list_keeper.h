@@ -17,9 +17,10 @@ class ListKeeper {
   /// Tries again, if the disk has not taken the list.
   void store();
 
-  /// These two are safe to call from any thread.
+  /// These three are safe to call from any thread.
   [[nodiscard]] bool is_displaced() const { return displaced_; }
-  bool hears(const std::string& name, Duration timeout);
+  std::optional<MemberStatus> ask(const std::string& name, Duration timeout);
+  bool pass_promise(const supervision::Request& request);
 
  private:
   ClusterSettings& settings_;

@@ -113,6 +113,7 @@ struct MemberStatus {
   config::ServerList logged_list;  ///< Once surveyed: the one in its log, which may not be committed.
   Version trimmed = 0;             ///< While it writes: its log has the entries after this one.
   bool stopping = false;           ///< It is about to stop, and could not join again beside a silent voter.
+  std::optional<std::size_t> heard_through;  ///< Not sent. The server that passed this on, across a cut link.
 };
 
 /// By each server's place in the list. Empty where a supervisor did not answer.

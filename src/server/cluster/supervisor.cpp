@@ -37,6 +37,8 @@ constexpr Duration kMeasureInterval = std::chrono::seconds(1);
 /// If every disk is slow, etcd's leadership goes round once in this time.
 constexpr Duration kYieldInterval = std::chrono::seconds(30);
 
+bool was_passed_on(const std::optional<MemberStatus>& status) { return status && status->heard_through; }
+
 bool is_sound_voter(const std::optional<MemberStatus>& status) {
   return status && status->writes && !status->damaged;
 }
@@ -54,7 +56,7 @@ class Supervisor::Parts {
         links_(settings_),
         list_(settings_, links_, status_),
         staging_(settings_.staging_file),
-        endpoint_(settings_, status_, staging_, std::bind_front(&ListKeeper::hears, &list_)),
+        endpoint_(settings_, status_, staging_, list_),
         rule_(settings_.list().names(), settings_.self),
         roll_call_(settings_, links_, status_.removal()),
         log_(slot_),
@@ -133,11 +135,14 @@ class Supervisor::Parts {
     // A member that can write has nothing to learn from the others.
     MemberStatuses statuses =
         status_.get().writes ? MemberStatuses(settings_.members.size()) : links_.ask_all(kAskTimeout, true);
+    if (asks_through_others_) links_.ask_through_others(statuses);
     if (follow_list(statuses)) return;
     status_.complete(statuses, settings_.self, os::local_now());
     const std::string dispute = silence_other_lists(statuses);
     const Decision decision = rule_.decide(statuses, os::local_now());
     status_.hold_on(decision.holds_on);
+    // Such calls wait for a dark machine, so they are not made while the rule can do without it.
+    asks_through_others_ = decision.awaits_silent || std::ranges::any_of(statuses, was_passed_on);
     quorum_gone_ = has_lost_quorum_for_good(statuses[settings_.self]->voters, statuses);
     const bool gathering = statuses[settings_.self]->writes && !open_;
     status_.describe(gathering ? "waiting for a majority to join" : decision.reason + dispute);
@@ -429,6 +434,7 @@ class Supervisor::Parts {
   std::unique_ptr<RunningMember> member_;
   etcd_log::LogHead head_;  ///< Of the member's log, when it began to vote.
   MemberStarter starter_;
+  bool asks_through_others_ = false;
   bool seeding_ = false;      ///< The member began as a seeder.
   bool open_ = false;         ///< The server has been given the member.
   bool quorum_gone_ = false;  ///< So no probe is worth waiting for.

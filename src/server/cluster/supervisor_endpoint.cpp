@@ -24,13 +24,12 @@ constexpr int kMostRequestBytes = kRestorePartBytes + 4096;
 
 class Service final : public supervision::Supervision::Service {
  public:
-  Service(const ClusterSettings& settings, OwnStatus& status, RestoreStaging& staging,
-          SupervisorEndpoint::Hears hears)
+  Service(const ClusterSettings& settings, OwnStatus& status, RestoreStaging& staging, ListKeeper& others)
       : settings_(settings),
         self_(settings.members[settings.self]),
         status_(status),
         staging_(staging),
-        hears_(std::move(hears)) {}
+        others_(others) {}
 
   Status Ask(ServerContext* /*context*/, const Request* request, supervision::MemberStatus* reply) override {
     return answer(*request, [&] {
@@ -71,8 +70,16 @@ class Service final : public supervision::Supervision::Service {
     return answer(*request, [&] { return status_.excuse(request->absent(), os::local_now()); });
   }
 
-  Status Hear(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
-    return answer(*request, [&] { return hears_(request->absent(), kRelayedAskTimeout); });
+  Status Hear(ServerContext* /*context*/, const Request* request, supervision::MemberStatus* reply) override {
+    return answer(*request, [&] {
+      const std::optional<MemberStatus> heard = others_.ask(request->absent(), kRelayedAskTimeout);
+      if (heard) *reply = write_status(*heard);
+      return heard.has_value();
+    });
+  }
+
+  Status PassPromise(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
+    return answer(*request, [&] { return others_.pass_promise(*request); });
   }
 
   Status Leave(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
@@ -249,7 +256,7 @@ class Service final : public supervision::Supervision::Service {
   const config::ServerAddress self_;
   OwnStatus& status_;
   RestoreStaging& staging_;
-  SupervisorEndpoint::Hears hears_;
+  ListKeeper& others_;
   std::mutex fates_mutex_;
   std::map<etcd_log::MemberId, Fate> fates_;
 };
@@ -257,8 +264,8 @@ class Service final : public supervision::Supervision::Service {
 }  // namespace
 
 SupervisorEndpoint::SupervisorEndpoint(const ClusterSettings& settings, OwnStatus& status,
-                                       RestoreStaging& staging, SupervisorEndpoint::Hears hears)
-    : service_(std::make_unique<Service>(settings, status, staging, std::move(hears))) {
+                                       RestoreStaging& staging, ListKeeper& others)
+    : service_(std::make_unique<Service>(settings, status, staging, others)) {
   grpc::ServerBuilder builder;
   builder.SetResourceQuota(grpc::ResourceQuota().SetMaxThreads(kMostThreads));
   builder.SetMaxReceiveMessageSize(kMostRequestBytes);

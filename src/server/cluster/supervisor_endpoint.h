@@ -2,6 +2,7 @@
 #pragma once
 
 #include "server/cluster/cluster_settings.h"
+#include "server/cluster/list_keeper.h"
 #include "server/cluster/own_status.h"
 #include "server/cluster/restore_staging.h"
 #include "server/cluster/rpc_server.h"
@@ -11,12 +12,9 @@ namespace kestrel::cluster {
 
 class SupervisorEndpoint {
  public:
-  /// Whether the server of that name answers this one.
-  using Hears = std::function<bool(const std::string& name, Duration timeout)>;
-
   /// Throws InputError if it cannot listen.
   SupervisorEndpoint(const ClusterSettings& settings, OwnStatus& status, RestoreStaging& staging,
-                     Hears hears);
+                     ListKeeper& others);
 
  private:
   std::unique_ptr<grpc::Service> service_;

@@ -217,6 +217,15 @@ bool SupervisorLinks::obtain_promise(std::size_t server, const MemberStatus& rep
   request.set_may_forget(reported.disk == Disk::kUnwritable);
   request.set_generation(promise.generation);
   request.set_founding(promise.founding);
+  if (!reported.heard_through) return send_promise(server, request);
+  const Link& go_between = links_.at(*reported.heard_through);
+  request.set_absent(request.addressee());
+  request.set_addressee(go_between.envelope.addressee());
+  return etcd_log::call(*go_between.stub, &Stub::PassPromise, request, kChangeTimeout).has_value();
+}
+
+bool SupervisorLinks::send_promise(std::size_t server, supervision::Request request) {
+  request.set_addressee(links_[server].envelope.addressee());
   return etcd_log::call(*links_[server].stub, &Stub::Promise, request, kChangeTimeout).has_value();
 }
 
@@ -242,10 +251,28 @@ bool SupervisorLinks::excuse(std::size_t server, std::size_t absent) {
   return etcd_log::call(*links_[server].stub, &Stub::Excuse, request, kChangeTimeout).has_value();
 }
 
-bool SupervisorLinks::hears(std::size_t server, std::size_t absent) {
+std::optional<MemberStatus> SupervisorLinks::ask_through(std::size_t server, std::size_t absent) {
   supervision::Request request = links_[server].envelope;
   request.set_absent(links_[absent].envelope.addressee());
-  return etcd_log::call(*links_[server].stub, &Stub::Hear, request, kAskTimeout).has_value();
+  const auto message = etcd_log::call(*links_[server].stub, &Stub::Hear, request, kAskTimeout);
+  std::optional<MemberStatus> status = message ? read_status(*message) : std::nullopt;
+  if (status) status->heard_through = server;
+  return status;
+}
+
+void SupervisorLinks::ask_through_others(MemberStatuses& statuses) {
+  std::vector<std::pair<std::size_t, std::future<std::optional<MemberStatus>>>> answers;
+  for (std::size_t absent = 0; absent < statuses.size(); ++absent) {
+    for (std::size_t server = 0; server < statuses.size(); ++server) {
+      if (statuses[absent] || !statuses[server]) continue;
+      answers.emplace_back(absent,
+                           std::async(std::launch::async, [=, this] { return ask_through(server, absent); }));
+    }
+  }
+  for (auto& [absent, answer] : answers) {
+    if (std::optional<MemberStatus> heard = answer.get(); heard && !heard->writes)
+      statuses[absent] = std::move(heard);
+  }
 }
 
 std::optional<Lineage> SupervisorLinks::recall_lineage(std::size_t server) {

@@ -43,11 +43,16 @@ class SupervisorLinks {
                                   bool about_links = false);
   /// Those whose last call found them ended or hung. A firewall can feign that, so no proof may rest on it.
   [[nodiscard]] ServerSet halted() const;
+  /// Fills in those that only another server hears, unless they write: nobody could join such a one from
+  /// here.
+  void ask_through_others(MemberStatuses& statuses);
+  /// By the way that `reported` came.
   bool obtain_promise(std::size_t server, const MemberStatus& reported, const Promise& promise);
+  bool send_promise(std::size_t server, supervision::Request request);
   /// The best log on that server's disk, without its members.
   std::optional<StoredLog> read_log(std::size_t server, const std::stop_token& stop);
   bool excuse(std::size_t server, std::size_t absent);
-  bool hears(std::size_t server, std::size_t absent);
+  bool hears(std::size_t server, std::size_t absent) { return ask_through(server, absent).has_value(); }
 
   std::optional<Lineage> recall_lineage(std::size_t server);
   /// False if another restore is under way there. Throws std::runtime_error, with the reason, if it fails.
@@ -71,6 +76,7 @@ class SupervisorLinks {
  private:
   void connect(const ClusterSettings& settings);
   [[nodiscard]] bool is_known_silent(std::size_t server);
+  std::optional<MemberStatus> ask_through(std::size_t server, std::size_t absent);
   void search_for(std::size_t server);
 
   using Stub = supervision::Supervision::Stub;
