@@ -10,6 +10,6 @@ After the loss of its disk the feed went on without them, and said that it was h
 **Fix.** `MemberRemoval` is the only way. It runs at etcd's leader under one lock, counts the voters after a fresh write, and always leaves two.
 A supervisor that is paused between the count and the call could still remove one too many, so [acknowledgements count servers](acknowledged-by-too-few.md) as well.
 
-**Cost.** A removal takes one more commit.
+**Cost.** `replace` must reach etcd's leader.
 
 **Test.** `MemberRemoval.NeverLeavesOneVoter`.

@@ -172,10 +172,11 @@ class Service final : public supervision::Supervision::Service {
   }
 
   Status RemoveMember(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
-    return forward(*request, [&](etcd_log::EtcdClient& member) {
+    return answer(*request, [&] {
+      const std::shared_ptr<etcd_log::EtcdClient> member = status_.voter();
       const std::size_t majority = majority_of(status_.get().list.servers.size());
-      return status_.removal().remove(member, request->member(),
-                                      request->for_good() ? majority : kFewestVoters);
+      return member && status_.removal().remove(*member, request->member(),
+                                                request->for_good() ? majority : kFewestVoters);
     });
   }
 
