@@ -238,9 +238,8 @@ def test_replace_fails_if_too_few_would_be_left_to_take_the_server_off(make_feed
     wait_until(lambda: members(feed.servers[0])["quorum"], "the two to write")
     refusal = kestrel(*replace, "s3", check=False)
     assert "s3 still counts" in refusal.stderr and "nothing can be lost" not in refusal.stdout
-    writer = Publisher(feed.servers[:1])
-    writer.advance()
-    writer.stop()
+    shared = feed.servers[0].status()["version"]
+    wait_until(lambda: feed.servers[0].status().get("version", 0) > shared + 10, "the two to commit alone")
     restore = ("restore", "--config", feed.servers[2].config, tmp_path / "backup", "--confirm-off")
     feed.kill()
     kestrel(*restore, "s1,s2,s4,s5")
