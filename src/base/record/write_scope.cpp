@@ -19,7 +19,7 @@ std::size_t written_size(const WriteScope& scope) {
 
 /// Cuts each of the sorted prefixes to `length`, and drops those that a shorter one covers. It stops once
 /// they are too many for any scope, since this runs for each version.
-std::vector<std::string> shortened(const std::vector<std::string>& prefixes, std::size_t length) {
+std::vector<std::string> cut_prefixes(const std::vector<std::string>& prefixes, std::size_t length) {
   std::vector<std::string> cut;
   const auto is_covered = [&](const std::string& prefix) { return prefix.starts_with(cut.back()); };
   for (auto next = prefixes.begin(); next != prefixes.end() && cut.size() <= kMaxWriteScopeBytes;
@@ -51,7 +51,7 @@ WriteScope compact_scope(WriteScope scope) {
   if (!std::ranges::is_sorted(whole)) std::ranges::sort(whole);
   std::size_t length = std::ranges::max(whole, {}, &std::string::size).size();
   do {
-    scope.key_prefixes = shortened(whole, length--);
+    scope.key_prefixes = cut_prefixes(whole, length--);
   } while (written_size(scope) > kMaxWriteScopeBytes);
   return scope;
 }
