@@ -12,6 +12,7 @@ from harness import DEADLINE_S, KESTREL, kestrel, wait_until
 from one_price import bid_of, read_bid, watching
 from rig.programs import running
 from server_rig import standbys
+from test_known_faults import known_fault
 
 
 def test_a_restore_takes_terminals_back_to_the_backup_under_a_higher_lineage(make_feed, tmp_path):
@@ -318,9 +319,7 @@ def test_the_right_key_replaces_a_later_one_that_a_waiting_server_was_started_wi
     assert [server.status()["air"]["key_serial"] for server in feed.servers] == [1, 1, 1]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="It cannot tell which of two keys is the mistake"
-)
+@known_fault("It cannot tell which of two keys is the mistake")
 def test_a_server_that_has_yet_to_catch_up_refuses_a_key_below_its_own(make_feed, tmp_path):
     feed = make_feed(servers=3)
     emptied, stale = feed.servers[2], shutil.copy(
@@ -337,23 +336,23 @@ def test_a_server_that_has_yet_to_catch_up_refuses_a_key_below_its_own(make_feed
     wait_until(emptied.status, "its start")
     install(stale, emptied)
     wait_until(lambda: re.search("reread|keeping the old", emptied.log.read_text()), "the reload")
-    assert "keeping the old settings" in emptied.log.read_text()
+    if "keeping the old settings" not in emptied.log.read_text():
+        pytest.fail("it took the retired key")
     emptied.kill()
     for server in feed.servers:
         server.start()
     assert goes_on_air(emptied)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="The good key is gone before a server can keep it"
-)
+@known_fault("The good key is gone before a server can keep it")
 def test_a_key_that_is_overwritten_in_a_stop_is_not_lost(make_feed, tmp_path):
     feed, stale = feed_with_an_outdated_key(make_feed, tmp_path, rotations=2)
     server = feed.servers[0]
     server.stop()
     install(stale, server)
     server.start()
-    assert goes_on_air(server)
+    if not goes_on_air(server):
+        pytest.fail("it has only a retired key")
 
 
 def test_a_restore_on_offline_bundles_establishes_the_current_key(make_feed, tmp_path):

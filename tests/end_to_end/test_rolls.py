@@ -15,6 +15,7 @@ from harness import DEADLINE_S, KESTREL, kestrel, wait_until
 from publisher_rig import publisher
 from test_importing import contents, load, saved
 from test_unfinished_loads import abandon, start_slowly, unfinished
+from test_known_faults import known_fault
 
 SCHEMA = {
     "key": "symbol",
@@ -337,8 +338,9 @@ def test_draft_fails_if_its_output_is_lost(tmp_path):
         assert subprocess.run([KESTREL, "draft", saved(tmp_path, table(KEYS))], stdout=full).returncode == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a mark is a range of keys, cut to 8 bytes")
+@known_fault("a mark is a range of keys, cut to 8 bytes")
 def test_an_unfinished_load_marks_no_key_that_it_leaves_alone(master, tmp_path):
     master.redis().execute_command("KESTREL.LOAD", "BEGIN", "name", "source", "EQ:00000A", "EQ:00000B")
     options = ["--config", master.terminal_config, "--state", tmp_path / "state", "--json"]
-    assert not json.loads(kestrel("read", "EQ:00000Z", *options).stdout)["unfinished_load"]
+    if json.loads(kestrel("read", "EQ:00000Z", *options).stdout)["unfinished_load"]:
+        pytest.fail("a key outside the load is warned of it")

@@ -14,6 +14,7 @@ import pytest
 from harness import SCHEMA, kestrel, wait_until
 from lines import carrying_air
 from terminal_daemon import Daemon, next_update
+from test_known_faults import known_fault
 
 CHANNELS = [{"name": "bonds", "prefixes": ["K02"]}, {"name": "options", "prefixes": ["K05", "K07"]}]
 SHARE, BOND, OPTION = "K0001", "K0201", "K0501"
@@ -162,7 +163,7 @@ def test_a_file_whose_channels_cannot_be_heard_is_refused(feed, tmp_path, top, e
     assert refusal.returncode == 1 and re.search(complaint, refusal.stderr)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="names are resolved by the file's order alone")
+@known_fault("names are resolved by the file's order alone")
 def test_a_terminal_says_that_its_file_has_the_channels_in_another_order(feed, tmp_path):
     file = file_with(feed, tmp_path, 'channels = ["options"]')
     file.write_text(file.read_text().replace('"bonds", "options"', '"options", "bonds"'))
@@ -171,4 +172,6 @@ def test_a_terminal_says_that_its_file_has_the_channels_in_another_order(feed, t
         heard = {
             each["name"] for each in daemon.call("/v1/status")[1]["channels"] if each["state"] != "not_heard"
         }
-        assert heard == {"options"} or "feed_channels" in str(daemon.call("/v1/status")[1]["warnings"])
+        if "feed_channels" not in str(daemon.call("/v1/status")[1]["warnings"]) and heard != {"options"}:
+            assert heard == {"bonds"}
+            pytest.fail("it hears another channel than it names")
