@@ -22,6 +22,7 @@ EXAMPLES = {
     "read_prices.cpp": ("last AAPL NOPE", r"AAPL 164.66\nNOPE absent"),
     "follow_and_pin.cpp": ("AAPL.C250 underlying last", r"newest \d+ 164.66\npinned \d+ 164.66"),
     "watch_prices.cpp": ("AAPL. last 1", r"AAPL.C250=1.15"),
+    "watch_prices.py": ("AAPL. last 1", r"AAPL.C250=1.15"),
     "scan_market.cpp": ("last", r"^\d+ 3 "),
     "time_reads.cpp": ("last", r"^[\d.]+( 1|\t\d+\t164\.66)$"),
     "value_portfolio.py": ("last AAPL=2 MSFT=1", r"^619.34 at version"),
@@ -44,6 +45,8 @@ def check_examples(tree, feed, place):
         "PYTHONPATH": str(BUILD / "python"),
     }
     for source in [*tree.glob("examples/*.cpp"), *tree.glob("examples/*.py")]:
+        if source.name == "publish_prices.py":  # It takes a server, and would change what the others read.
+            continue
         command = [sys.executable, source]
         if source.suffix == ".cpp":
             command = [place / source.stem]

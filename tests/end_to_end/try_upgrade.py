@@ -24,8 +24,15 @@ from server_rig import checkpoint_every_second
 from terminal_daemon import Daemon
 from ticking import Ticker, watching_ticks
 
-COMMITS = {"0.1.0": "a97ffdc", "0.2.0": "b12fc83", "0.3.0": "e6cc970", "0.4.0": "04a0652c"}
-SAME_AIR = {"0.3.0", "0.4.0"}
+COMMITS = {
+    "0.1.0": "a97ffdc",
+    "0.2.0": "b12fc83",
+    "0.3.0": "e6cc970",
+    "0.4.0": "04a0652c",
+    "0.5.0": "1436bd79",
+}
+# These have today's air, and the feed names their runs.
+SAME_AIR = {"0.5.0"}
 
 
 def built_tree(release):
@@ -102,7 +109,7 @@ def upgrade(feed, place, old, same_air):
     ticks = []
     with contextlib.ExitStack() as old_terminal:
         with using(old):
-            publisher = Ticker(feed.start().servers, run_id="desk")
+            publisher = Ticker(feed.start().servers, run_id=None if same_air else "desk")
             publisher.advance()
             daemon = old_terminal.enter_context(Daemon(feed, place / "state"))
             old_terminal.enter_context(watching_ticks(daemon, ticks))
@@ -136,6 +143,7 @@ def upgrade(feed, place, old, same_air):
 def scratch_folder():
     with tempfile.TemporaryDirectory() as scratch:
         os.environ["XDG_STATE_HOME"] = f"{scratch}/default-state"
+        os.environ["XDG_CONFIG_HOME"] = f"{scratch}/default-config"
         yield Path(scratch)
 
 

@@ -15,7 +15,7 @@
 
 namespace kestrel::cluster {
 
-namespace supervision = kestrel::supervision::v6;
+namespace supervision = kestrel::supervision::v7;
 namespace etcd = etcdserverpb;
 
 inline constexpr Duration kAskTimeout = std::chrono::seconds(1);
