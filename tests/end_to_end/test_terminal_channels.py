@@ -163,15 +163,10 @@ def test_a_file_whose_channels_cannot_be_heard_is_refused(feed, tmp_path, top, e
     assert refusal.returncode == 1 and re.search(complaint, refusal.stderr)
 
 
-@known_fault("names are resolved by the file's order alone")
 def test_a_terminal_says_that_its_file_has_the_channels_in_another_order(feed, tmp_path):
     file = file_with(feed, tmp_path, 'channels = ["options"]')
     file.write_text(file.read_text().replace('"bonds", "options"', '"options", "bonds"'))
     with Daemon(feed, tmp_path / "state", file) as daemon:
-        wait_until(lambda: daemon.call("/v1/status")[1]["state"] == "live")
-        heard = {
-            each["name"] for each in daemon.call("/v1/status")[1]["channels"] if each["state"] != "not_heard"
-        }
-        if "feed_channels" not in str(daemon.call("/v1/status")[1]["warnings"]) and heard != {"options"}:
-            assert heard == {"bonds"}
-            pytest.fail("it hears another channel than it names")
+        wait_until(lambda: daemon.call("/v1/status")[1].get("cause") == "other_feed")
+        status, reply = daemon.call(f"/v1/read?key={BOND}&key={OPTION}&timeout_ms=4000")
+        assert status == 503 and "feed_channels has options where the feed has bonds" in reply["reason"]

@@ -51,7 +51,8 @@ std::optional<ChannelSet> read_chosen_channels(const SettingsTable& table,
 }
 
 void read_lines_and_channels(const SettingsTable& table, TerminalConfig& config) {
-  const std::vector<std::string> names = read_channel_names(table);
+  config.channel_names = read_channel_names(table);
+  const std::vector<std::string>& names = config.channel_names;
   ChannelSet carried;
   for (const SettingsTable& line : table.tables("lines")) {
     line.allow_only({"address", "interface", "sources", "channel_step", "channels"});

@@ -23,6 +23,7 @@ struct TerminalConfig {
   std::array<std::uint8_t, 32> root_key{};
   std::vector<TerminalLine> lines;                       ///< One or two for each channel that is heard.
   ChannelSet channels = ChannelSet::only(kRestChannel);  ///< Those that it hears.
+  std::vector<std::string> channel_names;                ///< By number.
   bool hears_all = true;  ///< It also hears those that the feed has gained since the file was written.
   std::size_t cache_bytes = 64'000'000;
   std::vector<std::string> keep;  ///< The records under these prefixes are evicted last.

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "expected_failure.h"
 #include "server/store/test_support.h"
 
 namespace kestrel::broadcast {
@@ -93,6 +94,17 @@ TEST(Models, KeepShortSegmentsThatThemselvesTakeTheRoomToSpare) {
     EXPECT_FALSE(
         models.maintain(now += std::chrono::seconds(10), true, group_bytes, kModelBytes, cache_bytes));
   }
+}
+
+TEST(Models, AreAdoptedByAServerThatHasYetToTrainItsOwn) {
+  const store::Store store = listed_names();
+  const Instant now(std::chrono::hours(1));
+  Models sender(store, at_once);
+  Models starting(store, [](const auto& /*job*/) {});
+  sender.maintain(now, true, {}, kModelBytes, kCacheBytes);
+  starting.maintain(now, false, {}, kModelBytes, kCacheBytes);
+  starting.adopt({0, sender.of(0).bytes});
+  expect_failure("no page can air", [&] { EXPECT_GT(starting.count(), 0) << "no page can air"; });
 }
 
 }  // namespace

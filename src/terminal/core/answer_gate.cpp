@@ -7,6 +7,22 @@ namespace {
 
 constexpr const char* kSetBack = "the servers have set their clock back";
 
+/// Channels are tuned by number, and a rebuild or a restore can give a number to another.
+std::optional<Pending> naming_trouble(const CoreSettings& settings, const Schema* schema) {
+  if (settings.hears_all || schema == nullptr) return std::nullopt;
+  const std::vector<std::string>& names = settings.channel_names;
+  for (const ChannelIndex index :
+       settings.channels & schema->channels.all() & ChannelSet::first(names.size())) {
+    if (schema->channels.name(index) == names[index]) continue;
+    return Pending{
+        Condition::kOtherFeed,
+        fmt::format(
+            "the terminal file's feed_channels has {} where the feed has {}: ask its operator for a new file",
+            names[index], schema->channels.name(index))};
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Duration AnswerGate::oldest_allowed(ChannelSet channels) const {
@@ -61,6 +77,8 @@ std::optional<Pending> AnswerGate::reception_trouble(const Touched& touched, Ins
 }
 
 std::optional<Pending> AnswerGate::hindrance(const Touched& touched, Instant now) const {
+  const FollowedFeed& feed = channels_.feed();
+  if (std::optional<Pending> trouble = naming_trouble(feed.settings(), feed.schema().get())) return trouble;
   if (std::optional<Pending> trouble = reception_trouble(touched, now)) return trouble;
   const Commit& head = *channels_.head();
   if (clock_.is_void(head.set_back)) return Pending{Condition::kTuningIn, kSetBack};

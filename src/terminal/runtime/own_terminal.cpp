@@ -104,7 +104,8 @@ class OwnTerminal::Running {
         .keep = config.keep,
         .seat = config.read_seat(),
         .on_learnt = [this](Bytes learnt) { floor_persister_.offer_learnt(std::move(learnt)); },
-        .learnt = folder_.load_learnt()};
+        .learnt = folder_.load_learnt(),
+        .channel_names = config.channel_names};
     core::Remembered remembered = folder_.load_floor();
     if (trusts_clock) remembered.clock_correction = {};
     const auto cold = [&] {

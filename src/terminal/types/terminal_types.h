@@ -35,6 +35,7 @@ struct CoreSettings {
   Bytes seat;                                        ///< The secret part of its seat's file, if it has one.
   std::function<void(Bytes)> on_learnt;  ///< If set, it is given what the seat has learnt, when that changes.
   Bytes learnt;                          ///< The last of those, from before this start.
+  std::vector<std::string> channel_names;  ///< By number, as they were when `channels` was chosen.
 };
 
 /// What must survive a restart.
