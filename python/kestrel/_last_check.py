@@ -1,4 +1,4 @@
-"""An answer waits for the GIL or for the event loop after the library has checked it, so it is checked again."""
+"""An answer waits for the GIL or the event loop after the library has checked it, so it is checked again."""
 
 from __future__ import annotations
 

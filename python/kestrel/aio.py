@@ -70,8 +70,10 @@ class _Pieces(AsyncIterator[Answer]):
     async def __anext__(self) -> Answer:
         if self._begin is None:
             raise StopAsyncIteration
-        begun = self._blocking or await _on_thread(self._begin)
-        pieces = self._blocking = self._blocking or begun
+        if self._blocking is None:
+            begun = await _on_thread(self._begin)
+            self._blocking = self._blocking or begun  # Another task may have begun it meanwhile.
+        pieces = self._blocking
         check = LastCheck(pieces._timeout)
         while True:
             place = pieces._place

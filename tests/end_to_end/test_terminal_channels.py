@@ -14,7 +14,6 @@ import pytest
 from harness import SCHEMA, kestrel, wait_until
 from lines import carrying_air
 from terminal_daemon import Daemon, next_update
-from test_known_faults import known_fault
 
 CHANNELS = [{"name": "bonds", "prefixes": ["K02"]}, {"name": "options", "prefixes": ["K05", "K07"]}]
 SHARE, BOND, OPTION = "K0001", "K0201", "K0501"

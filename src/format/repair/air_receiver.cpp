@@ -43,9 +43,11 @@ std::optional<wire::AirPacket> AirReceiver::read(ByteView datagram) {
   return std::nullopt;
 }
 
-bool AirReceiver::claims_new_key(const wire::AirPacket& packet) const {
+void AirReceiver::flush_before_new_key(const wire::AirPacket& packet, const OnBlock& on_block,
+                                       const OnRow& on_row) {
+  if (packet.id.flow != Flow::kManifests || held_.empty()) return;
   const std::optional<wire::Seal> seal = wire::read_seal(feed_, packet);
-  return seal && seal->key_serial > checker_.key_serial();
+  if (seal && seal->key_serial > checker_.key_serial()) flush(on_block, on_row);
 }
 
 void AirReceiver::receive(ByteView datagram, Instant arrival, const OnBlock& on_block, const OnRow& on_row,
@@ -60,7 +62,7 @@ void AirReceiver::receive(ByteView datagram, Instant arrival, const OnBlock& on_
   if (!packet) return;
   const Flow flow = packet->id.flow;
   if (wire::traffic_of(flow) == wire::Traffic::kBulk) {
-    if (flow == Flow::kManifests && !held_.empty() && claims_new_key(*packet)) flush(on_block, on_row);
+    flush_before_new_key(*packet, on_block, on_row);
     return take(*packet, arrival, on_block, on_row);
   }
   if (held_.empty() && (!may_hold || flow != Flow::kSeals)) return take(*packet, arrival, on_block, on_row);
@@ -108,7 +110,9 @@ void AirReceiver::take(const wire::AirPacket& packet, Instant arrival, const OnB
       return;
   }
   while (const std::optional<SealFlow::Solved> solved = flow.take_solved()) {
-    if (!take_seal(flow, {solved->id, solved->body, channel_}, arrival, on_block)) return flow.forget_sums();
+    const wire::AirPacket seal{solved->id, solved->body, channel_};
+    flush_before_new_key(seal, on_block, on_row);
+    if (!take_seal(flow, seal, arrival, on_block)) return flow.forget_sums();
     ++counters_.blocks_repaired;
   }
 }

@@ -55,7 +55,7 @@ class AirReceiver {
   /// The packet, if it is sound and of this channel.
   std::optional<wire::AirPacket> read(ByteView datagram);
   /// Whether it is a seal that may retire the present key.
-  [[nodiscard]] bool claims_new_key(const wire::AirPacket& packet) const;
+  void flush_before_new_key(const wire::AirPacket& packet, const OnBlock& on_block, const OnRow& on_row);
   void take(const wire::AirPacket& packet, Instant arrival, const OnBlock& on_block, const OnRow& on_row);
   /// Says whether it is true.
   bool take_seal(SealFlow& flow, const wire::AirPacket& packet, Instant arrival, const OnBlock& on_block);

@@ -114,6 +114,20 @@ TEST_F(Seals, AreMendedThoughAnEarlierLineageUsedTheirTagAndNumbers) {
   EXPECT_THAT(hear(std::span(air).last(1)), ElementsAre(payload));
 }
 
+TEST_F(Seals, ThatAreHeldAreTakenBeforeAMendedManifestRetiresTheirKey) {
+  const Bytes payload = noise(10);
+  receiver.receive(writer.write(kLabel, payload).front(), now, note, nullptr, true);
+  ASSERT_THAT(given, IsEmpty());
+  wire::BlockLabel bulk = kLabel;
+  bulk.traffic = wire::Traffic::kBulk;
+  const Air manifest = SealWriter(kFeed, key_with(2), 1500).write(bulk, {});
+  const wire::PacketId sum{Flow::kManifestSums, bulk.sender(), 0};
+  receiver.receive(wire::write_packet({sum, sum_of_seals(sum, manifest)}), now, note, nullptr, true);
+  ASSERT_EQ(receiver.key_serial(), 2U);
+  receiver.flush(note, nullptr);
+  EXPECT_THAT(given, testing::Contains(payload));
+}
+
 TEST_F(Seals, FitTheLinkWithTheirSumsAndKeepTheLabel) {
   for (const wire::BlockLabel& label : {kLabel, kNamedLabel}) {
     for (std::size_t size = 1200; size < 2800; ++size) {
