@@ -273,6 +273,8 @@ TEST(Confirming, LeavesLaterTrapsOfAKnownKindInDoubt) {
         {"Symbol,Qty,Note,Price / BBB,10,,", "Symbol,Qty,Note,Price / BBB,10,,98"},
         {"Symbol,Name,Qty,Price / BBB,Beta,5,20", "Symbol,Name,Qty,Price / BBB,Beta (myyty),5,20"},
         {"Symbol,Qty,Value / AAA,1,10 / Total,,10", "Symbol,Qty,Value / AAA,1,10 / Total,,10 / BBB,1,20"},
+        {"Symbol,Qty,Value / AAA,1,10 / Summary / Total,,10",
+         "Symbol,Qty,Value / AAA,1,10 / Summary / Total,,10 / BBB,1,20"},
         {"Symbol,Qty,Vested / AAA,10,2020-01-02", "Symbol,Qty,Vested / AAA,10,2099-01-02"},
         {"Symbol,Qty,Value / AAA,1,10 / USD,5,5", "Symbol,Qty,Value / AAA,1,10 / USD,-5,5"}}) {
     Desk desk;
@@ -311,6 +313,8 @@ TEST(Checks, NoRateOfExchangeExplainsABondInPercent) {
   for (const std::string value : {"4900", "33"})
     EXPECT_EQ(Desk().value("Symbol,Qty,Price,Value / AAA,10,10,100 / JGB30,5000,98," + value),
               "partial 100 USD");
+  EXPECT_EQ(Desk().value("Symbol,Qty,Price,Value / AAA,10,10,100 / JGB30,5000,98,4900 / JGB30,1000,98,980"),
+            "unconfirmed 100 USD");
   EXPECT_EQ(Desk().value("Symbol,Qty,Price,Value / AAA,10,10,100 / JJJ,10,2500,170"),
             "unconfirmed 25000 JPY; 100 USD");
 }
