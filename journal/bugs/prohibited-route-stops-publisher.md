@@ -8,7 +8,7 @@ stopped after 5.2 s of its 60. Where the rule said `unreachable`, the batch was 
 **Cause.** `Publisher._work` counts each `PermissionError` as a denied login, and `connect` raises that for `EACCES`
 too.
 
-**Fix.** None has been tried.
+**Fix.** A denied login has an exception of its own.
 
 **Test.** `test_a_publisher_outlasts_a_route_that_is_prohibited_for_a_moment` in
-`tests/end_to_end/test_known_client_faults.py` is an expected failure.
+`tests/end_to_end/test_known_client_faults.py`.

@@ -9,7 +9,6 @@ batch.
 **Cause.** The child lacks the thread that sends batches and keeps the timeout. Unlike a terminal, a publisher does not
 check which process calls it.
 
-**Fix.** None has been tried.
+**Fix.** A child's calls raise `PublisherStopped`.
 
-**Test.** `test_a_publisher_that_a_child_inherits_does_not_hang` in `tests/end_to_end/test_known_client_faults.py` is an
-expected failure.
+**Test.** `test_a_publisher_that_a_child_inherits_does_not_hang` in `tests/end_to_end/test_known_client_faults.py`.

@@ -12,6 +12,6 @@ with 0 and deleted all five, one with a write that had just been acknowledged, i
 goes back, and not the feed clock's reading. So the date stays ahead until the clocks catch up. By the code, `has_expired` and new marks use that date
 too, and a step of one day is enough for a key in its last day.
 
-**Fix.** None has been tried yet.
+**Fix.** The date is that of the feed clock's reading in the last entry. A roll while every clock is still ahead goes by those clocks.
 
-**Test.** `test_a_roll_keeps_the_grace_after_fast_clocks_were_set_right` is a strict expected failure.
+**Test.** `test_a_roll_keeps_the_grace_after_fast_clocks_were_set_right`.

@@ -12,6 +12,7 @@ file without that column is rolled. Every command exited with 0 and the value wa
 refused. `with_drop_mark` does the same at `create`, so a rebuild with the same schema cures nothing. The test shows it there, with a value that is no
 date.
 
-**Fix.** None has been tried yet.
+**Fix.** A feed's first source is refused while any record has a value in that field (`UpgradeOfAFeedThatUsesTheMarksName.IsRefusedAlsoIfTheTypeIsTheMarks`).
+In a feed that is created from a file, the field is still taken for the mark, since a rebuild's schema has it too. Time ran out for that.
 
 **Test.** `test_a_roll_leaves_a_feeds_own_field_of_the_marks_name_alone` is a strict expected failure.

@@ -10,6 +10,7 @@ import json
 import logging
 import math
 import numbers
+import os
 import ssl
 import threading
 import time
@@ -97,6 +98,10 @@ class _Batch:
         )
 
 
+class _Denied(ConnectionError):
+    """A server has refused the login."""
+
+
 class _BadCommand(ErrorReply):
     """The error of a command that spoilt its batch. The batches before it have no part in that."""
 
@@ -154,7 +159,7 @@ async def _ask(reader: asyncio.StreamReader, writer: asyncio.StreamWriter, reque
     if not isinstance(reply := await read_reply(reader), ErrorReply):
         return reply
     is_denial = reply.code in ("WRONGPASS", "NOAUTH", "NOPERM")
-    raise PermissionError(reply) if is_denial else ConnectionError(reply)
+    raise _Denied(reply) if is_denial else ConnectionError(reply)
 
 
 class Publisher:
@@ -176,6 +181,7 @@ class Publisher:
         self._tls = None if authority is None else ssl.create_default_context(cafile=authority)
         self._login = spell("AUTH", name, credential.strip()) if credential else b""
         self._timeout = timeout
+        self._process = os.getpid()
 
         # Ctrl-C can leave a Condition locked, and the publisher's thread would then wait for ever.
         self._lock = threading.Lock()  # It guards this group, to which callers only add batches and waiters.
@@ -262,7 +268,12 @@ class Publisher:
         if self._stopped:
             raise type(self._stopped)(*self._stopped.args)
 
+    def _check_process(self) -> None:
+        if os.getpid() != self._process:
+            raise PublisherStopped("a forked child lacks the publisher's thread, so it must make its own")
+
     def _check_may_wait(self) -> None:
+        self._check_process()
         if threading.current_thread() is self._thread:
             raise RuntimeError("a future's callback runs on the publisher's thread, so it may only `send`")
 
@@ -283,6 +294,7 @@ class Publisher:
 
     def _add(self, batch: _Batch) -> int:
         """Gives its number."""
+        self._check_process()
         batch.outcome.set_running_or_notify_cancel()  # A number cannot be taken back.
         from_callback = threading.current_thread() is self._thread
         if not from_callback:
@@ -347,7 +359,7 @@ class Publisher:
                 await self._pause_after(f"{host}:{port}", error, is_denial=True)
             except (OSError, EOFError, asyncio.TimeoutError) as error:
                 said = "no reply" if isinstance(error, (EOFError, asyncio.TimeoutError)) else error
-                await self._pause_after(f"{host}:{port}", said, isinstance(error, PermissionError))
+                await self._pause_after(f"{host}:{port}", said, isinstance(error, _Denied))
 
     async def _pause_after(self, server: str, said: object, is_denial: bool) -> None:
         """One server may deny a login only because it is behind, so it takes all of them."""

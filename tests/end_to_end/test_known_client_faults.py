@@ -110,7 +110,6 @@ print(child.is_alive())
 """
 
 
-@known_fault("a forked child lacks the publisher's thread, and nothing checks for that")
 def test_a_publisher_that_a_child_inherits_does_not_hang(make_feed):
     environment = {**os.environ, "PYTHONPATH": str(BUILD / "python")}
     command = sys.executable, "-c", FORKING_PUBLISHER, address(make_feed())
@@ -118,7 +117,6 @@ def test_a_publisher_that_a_child_inherits_does_not_hang(make_feed):
         pytest.fail("the call outlasted the publisher's timeout")
 
 
-@known_fault("the kernel's PermissionError is taken for a denied login")
 def test_a_publisher_outlasts_a_route_that_is_prohibited_for_a_moment(make_feed, monkeypatch):
     server, connect = address(make_feed()), socket.socket.connect
     failures = [OSError(errno.EACCES, "Permission denied") for _ in range(3)]

@@ -66,7 +66,6 @@ def test_a_command_reaches_a_distant_broadcaster(from_afar):
     assert done.returncode == 0, done.stderr
 
 
-@known_fault("a roll goes by feed time, which stays ahead")
 def test_a_roll_keeps_the_grace_after_fast_clocks_were_set_right(make_feed, tmp_path):
     feed, offset, file = make_feed(servers=3), tmp_path / "offset", tmp_path / "roll.csv"
     first = feed.servers[0]

@@ -65,7 +65,7 @@ void CommittedState::apply(const Entry& entry, const AroundWrite& around, std::v
     });
     checkpoint_.loads.apply(entry.loads);
     if (!entry.loads.ledger.sources.empty()) identify_owners(checkpoint_.loads.sources, server_state_);
-    checkpoint_.loads.set_time(entry.commit.time);
+    checkpoint_.loads.set_time(entry.commit.reading());
     for (const Replaced& each : replaced_) forget_delisted(each, store, checkpoint_.loads.ledger);
     return replaced_;
   };

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/os/checked_file.h"
+#include "base/record/drop_mark.h"
 #include "base/record/text.h"
 
 namespace kestrel::loader {
@@ -59,8 +60,24 @@ bool was_adopted(const std::string& name, const std::string& source, const loads
                     std::ranges::count(state.sources[*number].adopted, name, name_of_series) > 0);
 }
 
+/// Before its first source a feed has marked no key, so any value in that field is a publisher's.
+void check_marks_unused(const FeedView& feed) {
+  const std::optional<FieldIndex> mark = drop_mark_of(feed.schema);
+  if (!mark || feed.state.sources.size() > 0) return;
+  const std::vector<std::string> live = feed.records.keys();
+  const std::vector<std::string_view> keys(live.begin(), live.end());
+  feed.records.read(keys, {*mark}, [&](std::size_t index, const std::optional<Row>& values) {
+    if (!values || !has_value(values->front())) return;
+    throw InputError(
+        fmt::format("nothing was changed: {} has a value in '{}', which loads would take for the mark of a "
+                    "dropped key and clear. Rebuild the feed with another name for that field",
+                    in_quotes(keys[index]), kDropMarkName));
+  });
+}
+
 void check_declaration(const importer::Source& source, bool adopts, const FeedView& feed) {
   importer::check_source(source, feed.schema);
+  check_marks_unused(feed);
   if (source.role == importer::Role::kLists) return;
   if (adopts) throw LoadRefused(Objection::kWrongRole, "a source that only updates keys cannot adopt any");
   const std::optional<loads::SourceNumber> number = feed.state.sources.find(source.name);

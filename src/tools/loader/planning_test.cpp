@@ -224,6 +224,12 @@ TEST_F(Upgrade, ABundlesLedgerNamesTheKeysToAdopt) {
   EXPECT_EQ(feed.listing(), "A B* C D");
 }
 
+TEST(UpgradeOfAFeedThatUsesTheMarksName, IsRefusedAlsoIfTheTypeIsTheMarks) {
+  TestFeed feed;
+  feed.commit({{"HSET", "A", "dropped_on", "20200101"}});
+  EXPECT_THROW(feed.declare(closes_source("main")), InputError);
+}
+
 TEST(UpgradeOfAFeedThatUsesTheMarksName, IsRefusedAtItsFirstSource) {
   Schema schema = TestFeed::old_schema();
   schema.fields.back().name = kDropMarkName;
