@@ -13,6 +13,7 @@ reaches both and restarts them from s3's old disk. It exited with 0 and 20 of 20
 that distance. `Recover::run` makes both its checks by that roster. `Restoration` then asks again with `kSilenceTimeout`, hears the servers, and
 repeats neither check.
 
-**Fix.** None has been tried yet.
+**Fix.** `recover` makes its checks with the patience of its orders, and refuses if a server answers only afterwards. It takes up to 4 s longer
+beside a silent server. `kestrel members` still allows only a second.
 
-**Test.** `test_a_recovery_sees_the_quorum_of_a_distant_site` is a strict expected failure.
+**Test.** `test_a_recovery_sees_the_quorum_of_a_distant_site`.

@@ -12,6 +12,6 @@ nothing of clear air. A rehearsal feed that was created with `--encrypted` gave 
 **Cause**, from reading the code. `read_backup_for_rehearsal` (src/tools/admin/backup.cpp) erases the seats, so `restore_seats` never learns that the
 backup was encrypted.
 
-**Fix.** None has been tried yet.
+**Fix.** The backup of an encrypted feed is refused in a clear rehearsal feed, unless the operator adds `--clear-air`.
 
-**Test.** `test_a_rehearsal_of_an_encrypted_backup_speaks_of_its_encryption` is a strict expected failure.
+**Test.** `test_a_rehearsal_of_an_encrypted_backup_speaks_of_its_encryption`.

@@ -11,6 +11,7 @@ refused, so such a feed cannot be restored with its current list at all.
 
 **Cause**, from reading the code. The restore gives `read_seat_list` the backup's channels, and does not compare their prefixes with the running feed's.
 
-**Fix.** None has been tried yet.
+**Fix.** If the running feed or a server's disk knows a channel that the state lacks, a list with any limited seat is refused. Those seats wait until
+the operator has split the feed again. If every disk is lost, only a list that names the later channel shows the split.
 
-**Test.** `test_a_restore_speaks_of_the_sold_channel_that_it_undoes` is a strict expected failure.
+**Test.** `test_a_restore_speaks_of_the_sold_channel_that_it_undoes`.

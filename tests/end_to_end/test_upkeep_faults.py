@@ -50,7 +50,6 @@ def from_afar(quiet_disk, make_feed):
         yield lambda *words: run(*there, *words, "--config", far.config, check=False)
 
 
-@known_fault("a recovery makes its checks with less patience than it gives its orders")
 def test_a_recovery_sees_the_quorum_of_a_distant_site(from_afar):
     done = from_afar("recover")
     if "--accept-loss-after" in done.stdout:
@@ -100,7 +99,6 @@ def test_a_roll_leaves_a_feeds_own_field_of_the_marks_name_alone(make_feed, tmp_
         pytest.fail("the roll cleared a value that is no mark")
 
 
-@known_fault("a rehearsal forgets the backup's seats before the restore looks at them")
 def test_a_rehearsal_of_an_encrypted_backup_speaks_of_its_encryption(make_feed, tmp_path):
     command(make_feed("--encrypted").servers[0], "backup", tmp_path / "backup")
     (spare,) = make_feed(start=False).servers
@@ -108,7 +106,8 @@ def test_a_rehearsal_of_an_encrypted_backup_speaks_of_its_encryption(make_feed, 
     spoken = any(word in (done.stdout + done.stderr).lower() for word in ("clear", "encrypt", "seats"))
     if done.returncode == 0 and not spoken:
         pytest.fail("the records go into a clear feed without a word")
-    assert spoken, done.stderr
+    assert "--encrypted" in done.stderr
+    command(spare, "restore", tmp_path / "backup", "--rehearsal", "--clear-air")
 
 
 def test_a_restore_on_an_empty_disk_counts_the_added_servers(make_feed, tmp_path):
@@ -201,7 +200,6 @@ def test_a_rebuild_takes_settings_that_name_a_witness(make_feed, tmp_path):
     assert done.returncode == 0, done.stderr
 
 
-@known_fault("a restore reads the seats' channels by name, whatever keys the backup gives them")
 def test_a_restore_speaks_of_the_sold_channel_that_it_undoes(make_feed, tmp_path):
     (server,) = make_feed("--encrypted").servers
     command(server, "backup", tmp_path / "backup")
@@ -211,4 +209,6 @@ def test_a_restore_speaks_of_the_sold_channel_that_it_undoes(make_feed, tmp_path
     done = command(server, "restore", tmp_path / "backup", "--seats", seats, check=False)
     if done.returncode == 0 and "options" not in done.stdout + done.stderr:
         pytest.fail("seat 1 gets the keys of a channel that it lacks, without a word")
-    assert "options" in done.stdout + done.stderr
+    assert "lacks the channels options" in done.stderr
+    seats.write_text("seat,channels,last_day\n2,*,\n")
+    command(server, "restore", tmp_path / "backup", "--seats", seats)

@@ -12,9 +12,11 @@ struct Roster::Calls {
   std::optional<etcd::MemberListResponse> members;  ///< From the sponsor.
 };
 
-Roster::Roster(ClusterSettings settings)
+Roster::Roster(ClusterSettings settings) : Roster(std::move(settings), kAskTimeout) {}
+
+Roster::Roster(ClusterSettings settings, Duration patience)
     : settings_(std::move(settings)), calls_(std::make_unique<Calls>(settings_)) {
-  const MemberStatuses statuses = calls_->links.ask_all();
+  const MemberStatuses statuses = calls_->links.ask_all(patience);
   for (std::size_t server = 0; server < statuses.size(); ++server) {
     rows_.push_back({settings_.members[server].name, "?", statuses[server]});
     // Any writer can list the members, but only the leader removes one.

@@ -18,6 +18,8 @@ class Roster {
  public:
   /// Asks every supervisor. It needs no server to be running, not even the one whose settings these are.
   explicit Roster(ClusterSettings settings);
+  /// The same, with so long for each to answer.
+  Roster(ClusterSettings settings, Duration patience);
   Roster(const Roster&) = delete;
   Roster& operator=(const Roster&) = delete;
   ~Roster();

@@ -42,7 +42,14 @@ SettledState settle_authority(const settings::ServerConfig& server, checkpoint::
     keep_revocations(memory, restored);
   }
   require_current_key(server, key_serial);
+  const bool rehearses_encrypted =
+      past == Past::kOfAnotherFeed && std::exchange(restored.state.seats, {}).is_encrypting();
   std::string lines = settle_seats(server, state.store.schema().channels, past, memories, word, restored);
+  if (rehearses_encrypted && !restored.state.seats.is_encrypting() && !word.clear_air) {
+    throw InputError(
+        "the backup is of an encrypted feed. Rehearse in one that was created with --encrypted, or add "
+        "--clear-air");
+  }
   if (past == Past::kMayBeLost && restored.state.controls.publishers.is_open() &&
       server.publishers.sections.empty() && word.has_credential_files && !word.publishers &&
       std::ranges::none_of(memories, &Memory::is_live)) {

@@ -72,7 +72,6 @@ checkpoint::Checkpoint read_backup_for_rehearsal(const std::filesystem::path& fi
   state.controls.key_serial = 0;
   state.controls.publishers = {};
   state.silent_publishers = {};
-  state.seats = {};
   backup.servers = {};
   backup.server_state = sequencer::encode_server_state(state);
   return backup;

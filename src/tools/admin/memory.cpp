@@ -17,7 +17,8 @@ constexpr Duration kPeerPortPatience = std::chrono::seconds(15);
 }  // namespace
 
 Memory memory_of(const checkpoint::Checkpoint& state) {
-  return {state.lineage, state.store.version(), sequencer::decode_server_state(state.server_state)};
+  return {state.lineage, state.store.version(), sequencer::decode_server_state(state.server_state),
+          state.store.schema().channels};
 }
 
 std::optional<checkpoint::Checkpoint> disk_state(const settings::ServerConfig& server) {
@@ -35,6 +36,7 @@ Bytes answer_recall(const settings::ServerConfig& server) {
     Writer out(answer);
     out.varint(state->lineage);
     out.varint(state->store.version());
+    write_schema(out, state->store.schema());
     out.raw(state->server_state);
   }
   return answer;
@@ -48,7 +50,9 @@ std::optional<Memory> recall_from(const settings::ServerConfig& config,
       const Bytes answer = client.ask(peers::PeerRequest::kRecall, {}, kRecallTimeout);
       if (answer.empty()) return std::nullopt;
       Reader in(answer);
-      return Memory{in.varint(), in.varint(), sequencer::decode_server_state(in.rest())};
+      Memory memory{.lineage = in.varint(), .version = in.varint(), .channels = read_schema(in).channels};
+      memory.state = sequencer::decode_server_state(in.rest());
+      return memory;
     } catch (const peers::PeerError& error) {
       if (os::local_now() > deadline) {
         throw InputError(fmt::format(

@@ -11,6 +11,7 @@ struct Memory {
   Lineage lineage = 0;
   Version version = 0;
   sequencer::ServerState state;
+  ChannelTable channels;
   bool is_live = false;  ///< It is the running feed's, so it has missed nothing of its history.
 };
 

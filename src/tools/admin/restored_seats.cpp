@@ -25,6 +25,25 @@ void keep_used_numbers(const seats::SeatState& known, seats::SeatState& state) {
   state.table = std::make_shared<const std::vector<seats::SeatRow>>(std::move(rows));
 }
 
+/// The keys of a later channel go back to an earlier one, whose seats were not sold them.
+std::vector<seats::Grant> read_grants(const std::filesystem::path& list, const ChannelTable& restored,
+                                      const ChannelTable& latest) {
+  ChannelSet undone;
+  for (const ChannelIndex channel : latest.all()) {
+    if (channel > 0 && !restored.find(latest.name(channel))) undone.add(channel);
+  }
+  std::vector<seats::Grant> grants =
+      read_seat_list(csv::unpacked_file(list), undone.empty() ? restored : latest);
+  const auto is_limited = [](const seats::Grant& grant) {
+    return !grant.channels.empty() && grant.channels != ChannelSet::every();
+  };
+  if (undone.empty() || std::ranges::none_of(grants, is_limited)) return grants;
+  throw InputError(fmt::format(
+      "that state lacks the channels {}, so other channels' seats would read their keys. Give a list of only "
+      "the seats that have *. Then run `kestrel add-channel` again, and apply the whole list",
+      latest.names_of(undone)));
+}
+
 /// For a feed of whose seats nothing is known.
 void require_clear_feed(const OperatorsWord& word, bool knows_all) {
   if (knows_all && !word.seat_list.empty())
@@ -76,7 +95,7 @@ std::string settle_seats(const settings::ServerConfig& config, const ChannelTabl
         "seats may have been cut off since that state. Give the current list of seats as --seats");
   const bool is_surely_clear = word.clear_air || latest->is_live;
   change.encrypts = was_encrypted || !is_surely_clear;
-  change.grants = read_seat_list(csv::unpacked_file(word.seat_list), channels);
+  change.grants = read_grants(word.seat_list, channels, latest->channels);
   require_confirmed_returns(known, change.grants, word.confirmed_returns);
   own = seats::first_seat_state(change, os::wall_now());
   keep_used_numbers(known, own);

@@ -27,6 +27,14 @@ void require_no_quorum(const cluster::Roster& roster) {
     throw InputError("the servers have a quorum, so there is nothing to recover. Start any that is stopped");
 }
 
+void require_all_checked(const cluster::Roster& roster, const admin::Restoration& restoration) {
+  for (std::size_t server = 0; server < roster.rows().size(); ++server) {
+    if (restoration.statuses()[server] && !roster.rows()[server].status)
+      throw InputError(roster.rows()[server].name +
+                       " has only just answered, so nothing has been changed. Run this again");
+  }
+}
+
 /// Recovery discards every other log, so it must not pass over a better one, or over a later checkpoint.
 void check_others(const settings::ServerConfig& config, const cluster::Roster& roster,
                   const admin::Salvage& found) {
@@ -94,7 +102,7 @@ struct Recover {
   [[nodiscard]] int run() const {
     const settings::ServerConfig config = settings::load_server_config(file);
     admin::check_data_folder(config);
-    const cluster::Roster roster(peers::cluster_settings_of(config));
+    const cluster::Roster roster(peers::cluster_settings_of(config), cluster::kSilenceTimeout);
     require_no_quorum(roster);
     admin::Salvage found = admin::salvage(config);
     check_others(config, roster, found);
@@ -108,9 +116,12 @@ struct Recover {
     }
     admin::Restoration restoration(config, flags.confirmed_off());
     if (const settings::ServerConfig& later = restoration.config(); later.list() != config.list()) {
-      const cluster::Roster all(peers::cluster_settings_of(later));
+      const cluster::Roster all(peers::cluster_settings_of(later), cluster::kSilenceTimeout);
       require_no_quorum(all);
       check_others(later, all, found);
+      require_all_checked(all, restoration);
+    } else {
+      require_all_checked(roster, restoration);
     }
     admin::SettledState settled =
         restoration.settle(std::move(found.state), admin::Past::kMayBeLost, flags.word(config, file));
