@@ -24,4 +24,19 @@ or one server confirmed off and an old disk of three. The servers then see exact
 **Cost.** Where one site has a majority, a crash or a cut of the other stops publishing until it returns or the operator confirms it off. Writes of the first 2 s then end with an unknown outcome.
 With three of five left, a restart of one stops acknowledgements until it has rejoined. A server that has been added and not started counts as a failed one.
 
+A site that was shut down and starts again while it is cut off still counts as off, since the others cannot know. The status says throughout that only one site holds the updates.
+
+One client made 400 single writes at the broadcaster, on loopback with disks in memory. The five cores were shared with other tests, so the runs differ widely. Each cell has four runs.
+
+| | 0.5.0 | Now |
+|---|---|---|
+| Three servers: median acknowledgement, ms | 3.9, 3.1, 3.0, 3.3 | 30.0, 3.5, 5.1, 3.8 |
+| Its 99th percentile | 17, 15, 14, 13 | 294, 16, 29, 18 |
+| Five servers: median acknowledgement, ms | 7.0, 3.6, 4.4, 4.6 | 8.1, 9.0, 4.9, 6.1 |
+| Its 99th percentile | 25, 14, 17, 19 | 62, 57, 24, 25 |
+| Two of five are off and a third restarts: longest gap, s | 0.18, 0.37, 0.04, 0.39 | 0.93, 0.85, 1.33, 2.16 |
+
+**Random faults.** Three runs of `site_faults.py`, two at 2+2+1 and one at 2+1, had 1,012 faults and lost none of 48,019 acknowledged writes. Five stories at 2+1 lost a disk beside a move, and needed the recovery.
+A fourth run, at 2+1, ended after 66 faults with its last story unchecked. A disk from before such a recovery had come back, and the feed asked about two histories. The script now takes fresh copies after a recovery, and the run at 2+1 above repeated that seed.
+
 **Tests.** `SavingRule.*`, `HoldersTest.*`, `SAVE_ON_COMMIT` in `voters.pml`, and in `test_sites.py` the tests of a second site, of an operator's change, of two of five, and of a server that the leader cannot hear.

@@ -12,4 +12,8 @@ that permit nor a promise from its first seed. The feed then asks for `kestrel r
 
 **Cost.** The permit has format 2. A first start with most `data` folders missing now needs a recovery.
 
+**Still open.** A restore may reach only one server, which may let another seed from its permit and then never join. If the others both lose their disks, the log begins again.
+The disks look as they do after an interrupted first seed, so a fix needs a note that the permit was handed out, on a disk that was too unfit to seed. None was tried, since time ran out.
+The expected failure `DiskRule.APermitFromWhichAnotherServerSeededDoesNotHideADoubleLoss` shows it.
+
 **Tests.** `DiskRule.APermitBeginsNoLogThatAMajorityMayHaveBegunAndLost`, `test_an_unspent_permit_does_not_hide_the_loss_of_two_disks`, and `TRUST_PERMIT` in `supervisors.pml`.

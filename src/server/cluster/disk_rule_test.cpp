@@ -69,6 +69,16 @@ TEST(DiskRule, APermitBeginsNoLogThatAMajorityMayHaveBegunAndLost) {
   EXPECT_EQ(at_once({unspent, unspent, emptied(), emptied(), emptied()}).action, kWait);
 }
 
+TEST(DiskRule, APermitFromWhichAnotherServerSeededDoesNotHideADoubleLoss) {
+  MemberStatus holder = permitted(7);
+  holder.traces.permitted = 0b001;
+  holder.promise = {1, 7};
+  expect_failure("starting generation 2", [&] {
+    const Decision decision = at_once({holder, emptied(), emptied()});
+    EXPECT_EQ(decision.action, kWait) << decision.reason;
+  });
+}
+
 TEST(DiskRule, ASurvivorIsSureOfEveryUpdateOnlyIfTheOtherSiteWasNoQuorum) {
   const auto loss = [](MemberStatus survivor) {
     survivor.list.servers.resize(3);
