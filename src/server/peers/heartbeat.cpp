@@ -105,7 +105,6 @@ Heartbeat decode_heartbeat(ByteView bytes) {
   heartbeat.log_memory_bytes = in.varint();
   heartbeat.applied = in.varint();
   heartbeat.survey = failover::read_survey(in);
-  if (in.done()) return heartbeat;  // From 0.5.0.
   heartbeat.saved = in.varint();
   heartbeat.origin = in.varint();
   return heartbeat;
