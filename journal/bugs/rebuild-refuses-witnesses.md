@@ -9,6 +9,6 @@ and the new bundles then have no witnesses.
 
 **Cause**, from reading the code. `parse_feed_settings` (src/server/settings/server_config.cpp) does not allow the section.
 
-**Fix.** None has been tried yet.
+**Fix.** A feed's settings may have the section, and each bundle gets it. The files that it names are not copied.
 
-**Test.** `test_a_rebuild_takes_settings_that_name_a_witness` is a strict expected failure.
+**Test.** `test_a_rebuild_takes_settings_that_name_a_witness`.

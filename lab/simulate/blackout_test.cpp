@@ -116,6 +116,17 @@ TEST(FadingUplink, CostsNoneThoughItOutlastsManyTriesOfTheReplay) {
   EXPECT_EQ(story.desk.status(story.now).gaps_abandoned, 0);
 }
 
+TEST(FadingUplink, CostsNoneThoughItLastsForMinutes) {
+  Story story;
+  story.await_answer(15s);
+  story.run(3s);
+  for (Troubles& machine : story.exchange.cluster().machines) machine.uplink_loss = 0.75;
+  story.run(5min);
+  for (Troubles& machine : story.exchange.cluster().machines) machine.uplink_loss = 0;
+  story.await_answer(60s);
+  expect_failure("gaps_abandoned", [&] { EXPECT_EQ(story.desk.status(story.now).gaps_abandoned, 0); });
+}
+
 TEST(BunchedLink, AHoleThatNoReplayCoversIsGivenUpThoughTheMonitorsStayDeaf) {
   for (const Duration apart : {350ms, 1000ms}) {
     Story story;

@@ -15,6 +15,7 @@ from rig.programs import running
 from terminal_daemon import Daemon
 from test_cut_link import ip, machines  # noqa: F401
 from test_failing_destinations import router, volumes  # noqa: F401
+from test_known_faults import known_fault
 from test_links import set_air, terminal_file
 
 CHANNELS = "--channel", "options=K01", "--channel", "futures=K02"
@@ -144,9 +145,7 @@ def test_a_lone_server_is_not_convinced_by_packets_that_never_left(make_feed, ca
 
 
 @pytest.mark.parametrize("servers, hosts", [(1, 2), (3, 1)])
-def test_a_routers_refusal_stands_though_its_errors_are_shared(
-    make_feed, router, servers, hosts
-):  # noqa: F811
+def test_a_routers_refusal_stands_with_shared_errors(make_feed, router, servers, hosts):  # noqa: F811
     ip(f"route add 203.0.113.0/24 via {router.host}")
     ip("route add blackhole 203.0.113.0/24", *router.wrapper)
     feed = make_feed(servers=servers, start=False)
@@ -197,3 +196,29 @@ def test_nothing_is_acknowledged_while_a_witness_ignores_the_air(make_feed, tmp_
         shutil.move(tmp_path / "old", server.config.parent)
         server.start()
         assert refuses(feed, "a witness ignores the air")
+
+
+@known_fault("one working destination vouches for a channel")
+def test_no_write_is_acknowledged_while_one_of_two_sites_is_cut_off(make_feed):
+    feed = make_feed(start=False)
+    set_air(feed, f'destinations = ["{NEAR}", "{FAR}"]')
+    with relay(NEAR, "--to", SITE_GROUP, "--interface", "lo"):
+        with relay(FAR, "--to", "239.253.1.1:9106", "--interface", "lo"):
+            feed.start()
+        if not refuses(feed, f"cannot send the air to {FAR}"):
+            pytest.fail("the terminals behind the dead relay cannot get these writes")
+
+
+@known_fault("a relay's answers vouch for the air that follows them")
+def test_no_write_is_acknowledged_once_the_only_relay_has_hung(make_feed):
+    feed = make_feed(start=False)
+    set_air(feed, f'destinations = ["{NEAR}"]')
+    with relay(NEAR, "--to", SITE_GROUP, "--interface", "lo") as only:
+        feed.start()
+        for _ in range(10):  # On a busy machine the silence may be noticed first.
+            wait_until(lambda: write(feed), "an acknowledgement")
+            only.send_signal(signal.SIGSTOP)
+            acknowledged = write(feed)
+            only.send_signal(signal.SIGCONT)
+            if acknowledged:
+                pytest.fail("no relay had repeated this write")

@@ -188,16 +188,14 @@ def test_a_split_that_a_restore_undid_is_not_called_done(make_feed, tmp_path):
         pytest.fail("it says that the channel carries its keys")
 
 
-@known_fault("a feed's settings may not have [[witnesses]]")
 def test_a_rebuild_takes_settings_that_name_a_witness(make_feed, tmp_path):
     feed, settings = make_feed(start=False, place=tmp_path), tmp_path / "feed.toml"
     shared = feed.servers[0].config.read_text().split("The rest is the same on every server.")[1]
     settings.write_text(shared + '\n[[witnesses]]\nname = "east"\naddress = "127.0.0.1:7843"\n')
     options = ["--root", feed.folder / "root.key", "--config", settings, "--schema", tmp_path / "schema.json"]
-    done = kestrel("create", tmp_path / "rebuilt", *options, check=False)
-    if "witnesses: no such setting" in done.stderr:
-        pytest.fail(done.stderr)
+    done = kestrel("create", tmp_path / "rebuilt", *options, "--clear-air", check=False)
     assert done.returncode == 0, done.stderr
+    assert 'name = "east"' in (tmp_path / "rebuilt/s1/server.toml").read_text()
 
 
 def test_a_restore_speaks_of_the_sold_channel_that_it_undoes(make_feed, tmp_path):

@@ -22,10 +22,11 @@ KeyGate::Verdict KeyGate::judge(const seats::SeatState& state, std::span<const p
         [&](broadcast::Multiplex& multiplex) { read_plan(state, multiplex.cipher()); });
   const bool is_planned = revision_ == state.revision;
   const bool awaits = awaits_seats(state, monitors);
-  if (const bool first = awaits && !all_seats_heard_;
-      is_planned && std::exchange(seats_go_first_, first) != first)
+  using enum seats::KeyPlan::Urgent;
+  const auto urgent = !awaits ? kNothing : all_seats_heard_ ? kWeeklySecrets : kPackages;
+  if (is_planned && std::exchange(urgent_, urgent) != urgent)
     transmitter.with_multiplex(
-        [&](broadcast::Multiplex& multiplex) { multiplex.cipher().plan().put_seats_first(first); });
+        [&](broadcast::Multiplex& multiplex) { multiplex.cipher().plan().hurry(urgent); });
   return {.holds_key =
               !state.coming.empty() &&
               !(is_planned && has_been_heard(monitors, state.coming.front().key.name(), wraps_of_next_key_)),
@@ -40,7 +41,7 @@ void KeyGate::read_plan(const seats::SeatState& state, seats::AirCipher& cipher)
   if (!state.coming.empty()) wraps_of_next_key_ = plan.wraps_of(state.coming.front().key.name());
   weekly_turn_ = plan.turn_of_weekly_secrets();
   wait_after_restore_ = plan.follows_restore() ? plan.turn_of_all_seats() + weekly_turn_ : Duration();
-  plan.put_seats_first(seats_go_first_);
+  plan.hurry(urgent_);
 }
 
 bool KeyGate::awaits_seats(const seats::SeatState& state, std::span<const peers::Heartbeat> monitors) {

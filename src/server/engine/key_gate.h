@@ -26,7 +26,7 @@ class KeyGate {
   Duration weekly_turn_{};
   Duration wait_after_restore_{};
   std::optional<Duration> all_seats_heard_;  ///< At this age of the week.
-  bool seats_go_first_ = false;
+  seats::KeyPlan::Urgent urgent_ = seats::KeyPlan::Urgent::kNothing;
 };
 
 }  // namespace kestrel::engine

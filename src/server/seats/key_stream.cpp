@@ -12,7 +12,8 @@ constexpr double kCalmPartOfRate = 0.7;
 constexpr double kCurrentShare = 0.25;
 constexpr double kRecentShare = 0.125;
 constexpr double kAllSeatsShare = 1 - kComingShare - kCurrentShare - kRecentShare;
-constexpr double kUrgentAllSeatsShare = 4 * (kCurrentShare + kRecentShare);
+constexpr double kUrgentPartOfAir = 0.8;
+constexpr double kUrgentShare = (kCurrentShare + kRecentShare) * kUrgentPartOfAir / (1 - kUrgentPartOfAir);
 /// A terminal that starts waits for the current key, and a server for a rival's seal.
 constexpr Duration kLeastCurrentTurn = 250ms;
 constexpr Duration kLeastOtherTurn = 1s;
@@ -57,11 +58,12 @@ Duration KeyPlan::turn_of_all_seats() const {
 }
 
 Duration KeyPlan::turn_of_weekly_secrets() const {
-  return from_seconds(bytes_of(parts[1].carousel) / (calm_rate_ * kRecentShare / (1 - kComingShare)));
+  return from_seconds(bytes_of(parts[1].carousel) / (calm_rate_ * kUrgentPartOfAir));
 }
 
-void KeyPlan::put_seats_first(bool first) {
-  parts.front().share = first ? kUrgentAllSeatsShare : kAllSeatsShare;
+void KeyPlan::hurry(Urgent urgent) {
+  parts[0].share = urgent == Urgent::kPackages ? kUrgentShare : kAllSeatsShare;
+  parts[1].share = urgent == Urgent::kWeeklySecrets ? kUrgentShare : kRecentShare;
 }
 
 std::optional<Bytes> KeyStream::take(const KeyPlan& plan, std::size_t room, double most_rate, Instant now,

@@ -16,6 +16,9 @@ struct KeyPlan {
     Duration least_turn{};  ///< A short carousel then rests, and leaves its share to the others.
   };
 
+  /// What gets most of the air after a restore, when the other carousels are of no use without it.
+  enum class Urgent : std::uint8_t { kNothing, kPackages, kWeeklySecrets };
+
   /// It walks the table several times.
   explicit KeyPlan(const SeatState& state);
 
@@ -23,12 +26,12 @@ struct KeyPlan {
   [[nodiscard]] std::size_t wraps_of(cipher::Name key) const;
   /// About how long it takes to air every seat's package once, while no key is coming.
   [[nodiscard]] Duration turn_of_all_seats() const;
-  /// The same for the weekly secrets, at most. A seat can open those only once it has its package.
+  /// The same for the weekly secrets, while they are urgent. A seat can open those only once it has its
+  /// package.
   [[nodiscard]] Duration turn_of_weekly_secrets() const;
   /// Whether a restore drew this week's secrets, so that no seat had them beforehand.
   [[nodiscard]] bool follows_restore() const { return follows_restore_; }
-  /// Gives most of the air to the seats' packages, without which the other carousels are of no use.
-  void put_seats_first(bool first);
+  void hurry(Urgent urgent);
 
   std::vector<Part> parts;
   double rate = 0;  ///< In bytes a second.

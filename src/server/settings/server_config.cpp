@@ -291,8 +291,9 @@ ServerConfig parse_server_config(std::string_view text, const std::filesystem::p
 ServerConfig parse_feed_settings(std::string_view text, const std::filesystem::path& file) {
   const auto root = config::SettingsTable::parse(text, file);
   root.allow_only({"checkpoint_interval_s", "servers", "servers_revision", "air", "publishers",
-                   "forgotten_publishers", "revoked"});
+                   "forgotten_publishers", "revoked", "witnesses"});
   ServerConfig config = read_shared_settings(root);
+  config.witnesses = read_witnesses(root, config.air);
   config.listen_host = config.servers.front().host;
   require_packets_within_rate(root.table("air"), config.air.settings);
   require_credentials(root, config);
