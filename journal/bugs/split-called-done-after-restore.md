@@ -9,6 +9,6 @@
 
 **Cause**, from reading the code. `await_filling` (src/tools/admin/operator_calls.cpp) asks only whether that channel's number is still filling.
 
-**Fix.** None has been tried yet.
+**Fix.** The command fails once the feed no longer has that channel. That costs nothing.
 
-**Test.** `test_a_split_that_a_restore_undid_is_not_called_done` is a strict expected failure.
+**Test.** `test_a_split_that_a_restore_undid_is_not_called_done`.

@@ -161,7 +161,6 @@ def test_sighup_refuses_a_rate_that_is_too_low_for_the_channels(make_feed):
         pytest.fail("four channels have the least rate of one")
 
 
-@known_fault("a channel that is gone counts as filled")
 def test_a_split_that_a_restore_undid_is_not_called_done(make_feed, tmp_path):
     (server,), log = make_feed().servers, tmp_path / "log"
     command(server, "backup", tmp_path / "backup")

@@ -213,8 +213,13 @@ Schema change_schema(const settings::ServerConfig& config,
 }
 
 void await_filling(const settings::ServerConfig& config, ChannelIndex channel) {
-  while (call_broadcaster(config, schema_of).channels.filling().has(channel))
-    os::sleep_until(os::local_now() + std::chrono::milliseconds(250));
+  const auto is_filling = [&] {
+    const ChannelTable channels = live_schema(config).channels;
+    if (channel >= channels.names.size())
+      throw PeerError("a restore has taken the channel away: run this again");
+    return channels.filling().has(channel);
+  };
+  while (is_filling()) os::sleep_until(os::local_now() + std::chrono::milliseconds(250));
 }
 
 publishers::PublisherTable live_publishers(const settings::ServerConfig& config) {
