@@ -28,14 +28,16 @@ def address(feed):
     return f"{feed.servers[0].host}:{feed.servers[0].port}"
 
 
-@known_fault("a server sees a TLS close only once it has parsed all the input before it")
-def test_a_write_that_comes_with_a_tls_close_does_not_undo_a_later_one(make_feed):
+@pytest.mark.parametrize("version", ["TLSv1_2", "TLSv1_3"])
+def test_a_write_that_comes_with_a_tls_close_does_not_undo_a_later_one(make_feed, version):
     feed = make_feed("--tls", "--publisher", "quotes")
     (server,), authority = feed.servers, str(feed.folder / "authority.pem")
     secret = publisher_rig.credential(feed, "quotes")
     other = server.redis(username="quotes", password=secret, ssl=True, ssl_ca_certs=authority)
     plain = socket.create_connection((server.host, server.port), DEADLINE_S)
-    with ssl.create_default_context(cafile=authority).wrap_socket(plain, server_hostname=server.host) as link:
+    context = ssl.create_default_context(cafile=authority)
+    context.maximum_version = ssl.TLSVersion[version]
+    with context.wrap_socket(plain, server_hostname=server.host) as link:
         link.sendall(f"AUTH quotes {secret}\r\n".encode())
         assert link.recv(100) == b"+OK\r\n"
         # The first write is on its way, until its publisher gives up, closes and writes again.
@@ -49,8 +51,7 @@ def test_a_write_that_comes_with_a_tls_close_does_not_undo_a_later_one(make_feed
         link.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
         link.settimeout(DEADLINE_S)
         link.recv(100)
-    if other.hget("K0001", "bid") != "3.00":
-        pytest.fail("the acknowledged write was undone")
+    assert other.hget("K0001", "bid") == "3.00"
 
 
 def test_a_portfolio_is_valued_rightly_after_a_refusal(make_feed, tmp_path):

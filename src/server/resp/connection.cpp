@@ -24,7 +24,7 @@ constexpr Duration kWatchInterval = std::chrono::milliseconds(500);
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
   Connection(Socket socket, asio::ssl::context* tls, ListenerState& shared)
-      : socket_(std::move(socket)), timer_(socket_.get_executor()), shared_(shared) {
+      : socket_(std::move(socket), tls != nullptr), timer_(socket_.get_executor()), shared_(shared) {
     if (tls != nullptr) tls_.emplace(socket_, *tls);
   }
   ~Connection() { --shared_.connections; }
@@ -131,6 +131,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     last_progress_ = Clock::now();
     input_ended_ = static_cast<bool>(error);
     if (input_ended_) session_->end_input();
+    if (tls_ && !input_ended_ && !tls_holds_more()) socket_.note_all_decrypted();
     const Instant arrival = socket_.last_arrival();
     last_exchange_ = std::max(last_exchange_, arrival);
     if (session_->wants_input() && !session_->finished())
@@ -142,11 +143,14 @@ class Connection : public std::enable_shared_from_this<Connection> {
     pump();
   }
 
-  bool more_waits() {
+  bool tls_holds_more() {
     SSL* tls = tls_ ? tls_->native_handle() : nullptr;
-    if (tls != nullptr && (SSL_pending(tls) > 0 || BIO_ctrl_pending(SSL_get_rbio(tls)) > 0)) return true;
+    return tls != nullptr && (SSL_pending(tls) > 0 || BIO_ctrl_pending(SSL_get_rbio(tls)) > 0);
+  }
+
+  bool more_waits() {
     Error ignored;
-    return socket_.tcp().available(ignored) > 0;
+    return tls_holds_more() || socket_.tcp().available(ignored) > 0;
   }
 
   void write() {

@@ -5,6 +5,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <mutex>
 #include <optional>
+#include <string>
 
 #include "base/record/basics.h"
 
@@ -24,7 +25,7 @@ class DatedSocket {
   static void stamp_arrivals(int listener);
 
   /// Takes one that has just been accepted.
-  explicit DatedSocket(Socket socket);
+  explicit DatedSocket(Socket socket, bool carries_tls = false);
   ~DatedSocket() { close(); }
   DatedSocket(const DatedSocket&) = delete;
   DatedSocket& operator=(const DatedSocket&) = delete;
@@ -73,17 +74,28 @@ class DatedSocket {
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
   /// Whether either side has closed it, as far as this machine knows.
   [[nodiscard]] bool closed() const { return state_->closed(); }
-  /// The same, for any thread and even after this is gone.
+  /// The same, for any thread and even after this is gone. It also holds while the input ends in what looks
+  /// like TLS's close, which cannot be decrypted until all before it has been.
   [[nodiscard]] std::function<bool()> closed_test() const {
-    return [state = state_] { return state->closed(); };
+    return [state = state_] { return state->may_be_closed(); };
   }
+  /// TLS has decrypted all that was read, and it was no close.
+  void note_all_decrypted();
 
  private:
   struct State {
     std::mutex mutex;
     int descriptor = -1;
+    bool carries_tls = false;
+    std::string last_read;  ///< The end of what TLS has yet to decrypt.
+    std::uint64_t read = 0;
+    std::uint64_t examined = 0;  ///< How much had arrived when `ends_in_alert` was judged.
+    bool ends_in_alert = false;
 
     bool closed();
+    bool may_be_closed();
+    /// Into one buffer. No other thread finds the bytes in neither the socket nor `last_read`.
+    std::size_t receive(msghdr& message, Error& error);
   };
   struct Sending {
     Instant began;

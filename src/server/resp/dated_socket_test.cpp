@@ -142,5 +142,34 @@ TEST_F(DatedSocketTest, NorDoesInputThatComesWithoutTheClose) {
   EXPECT_TRUE(closed());
 }
 
+TEST_F(DatedSocketTest, WhatLooksLikeATlsCloseCountsUntilItIsDecryptedOrMoreFollows) {
+  using namespace std::string_literals;
+  const std::string alert = "\x17\x03\x03\x00\x13"s + std::string(19, 'x');
+  socket.emplace(listener.accept(), true);
+  const std::function<bool()> closed = socket->closed_test();
+  const auto send = [&](const std::string& bytes) {
+    asio::write(publisher, asio::buffer(bytes));
+    await(POLLIN);
+    return bytes.size();
+  };
+  for (std::size_t unread = send(std::string(500, 'x') + alert); unread > 0; --unread) {
+    EXPECT_TRUE(closed());
+    read_byte();
+  }
+  EXPECT_TRUE(closed());
+  socket->note_all_decrypted();
+  EXPECT_FALSE(closed());
+
+  send(alert.substr(0, 1));
+  read_byte();
+  EXPECT_FALSE(closed());
+  for (std::size_t unread = send(alert.substr(1)); unread > 0; --unread) {
+    EXPECT_TRUE(closed());
+    read_byte();
+  }
+  send("x");
+  EXPECT_FALSE(closed());
+}
+
 }  // namespace
 }  // namespace kestrel::resp
