@@ -164,6 +164,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [lanes](lanes.md) | Share a version among lanes, forward plain writes in trains, and commit on demand. A version of 25,000 updates has 10 to 14 ms of serial work, and a write is readable in 10 to 12 ms. | In part, by [engine-costs](engine-costs.md) |
 | [maker-of-packets](maker-of-packets.md) | Air a report while it is applied, and turn faster the channels of the terminals that keep least. In simulated time, a 64 MB terminal on `consolidated` waits 10 s, where it waited 21. | |
 | [engine-costs](engine-costs.md) | Plan a lane in the order of its ids, send an entry's pieces together, and commit early when pipelined publishers pause. Proposing an update takes 1,740 ns for 2,520, and an entry of 2.4 MB commits in 29 ms for 48. | |
+| [unreleased-work](unreleased-work.md) | Leave the archive, searches and other unreleased work out of 0.6.0. | |
 
 ## Bugs
 
@@ -171,6 +172,39 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Open, wholly or in part
 
+- [Writes are acknowledged before a failure is known, or beside a failed relay](bugs/acknowledged-before-a-failure-is-known.md)
+- [Writes were acknowledged by a minority of the servers, or by one site](bugs/acknowledged-by-too-few.md)
+- [At a distant site, commands say that no server is broadcasting](bugs/commands-fail-at-distant-site.md)
+- [A destination is trusted without evidence](bugs/destination-trusted-without-evidence.md)
+- [Attached programs took every descriptor of their host](bugs/guests-take-all-descriptors.md)
+- [A terminal gives up its hole in a fade of minutes](bugs/hole-given-up-in-a-long-fade.md)
+- [`keep` leaves out the records that the live code does not pack](bugs/keep-without-spilled-records.md)
+- [The ledger took a key for dropped while its record had no mark](bugs/ledger-and-mark-disagree.md)
+- [A file that hides its meaning still gives a wrong total or a wrong load](bugs/meanings-that-a-file-hides.md)
+- [A restore, `survive` or a rebuild aired an encrypted feed in the clear](bugs/new-history-aired-clear.md)
+- [`reunite` and a restore left added servers out](bugs/new-history-left-servers-out.md)
+- [A server that has just started airs no pages](bugs/no-pages-from-a-new-server.md)
+- [A sign of life from before an outage revived a publisher](bugs/old-alive-after-an-outage.md)
+- [A small channel has too little air for its old values](bugs/old-values-of-a-small-channel.md)
+- [A result that is worked on can leave after one of a later version](bugs/overtaken-results.md)
+- [Three servers stopped after one pause and a later crash](bugs/pause-then-crash.md)
+- [An unspent permit hid the loss of two disks](bugs/permit-hid-a-double-loss.md)
+- [`server remove` takes away the last server that may broadcast](bugs/remove-last-uplink.md)
+- [A removed server's bundle still ran the operators' commands](bugs/removed-server-still-operated.md)
+- [A popularity file that SIGHUP refused ends every server at a restore](bugs/restore-ends-servers-bad-popularity.md)
+- [A restore strands paying seats while writes are acknowledged](bugs/restore-strands-seats.md)
+- [A restore from before a split lets seats read keys that they were not sold](bugs/restore-undoes-split-for-seats.md)
+- [A roll marked or deleted keys that were another provider's](bugs/roll-drops-other-providers-keys.md)
+- [A program in a user namespace attached to any user's daemon](bugs/sandbox-trusts-any-daemon.md)
+- [A whole scan of large records was refused in a small cache](bugs/scan-of-large-records.md)
+- [SIGHUP takes a rate that is too low for the feed's channels](bugs/sighup-rate-too-low-for-channels.md)
+- [Two kinds of frozen price are not named](bugs/silence-that-cannot-be-seen.md)
+- [A server that was cut off answered `NOPERM` to a permitted write](bugs/stale-server-says-noperm.md)
+- [A write that came with a TLS close undid a later one](bugs/tls-close-behind-a-backlog.md)
+- [After the upgrade, a roll clears a feed's own field `dropped_on`](bugs/upgrade-clears-own-dropped-on.md)
+- [A used seat number was forgotten, or given out again](bugs/used-seat-numbers.md)
+- [Weekly secrets reach beyond a seat's time](bugs/weekly-secrets-outlast-a-seat.md)
+- [Lists of words hold up a small channel's models](bugs/words-hold-up-models.md)
 - [Whole coins, halves, a large sale and pence give wrong totals](bugs/coins-halves-and-pence.md)
 - [New rules for drafts and holdings misread some ordinary headers](bugs/regressions-in-drafts-and-doubts.md)
 - [The announced cycle is too long in the first turn after a start from an old disk](bugs/announced-cycle-after-an-old-disk.md)
@@ -229,7 +263,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [All the servers' clocks are wrong alike](bugs/029-all-server-clocks-wrong.md)
 - [A slow terminal clock hides a late link](bugs/030-slow-clock-hides-late-link.md)
 - [A plain write can apply twice](bugs/032-plain-writes-apply-twice.md)
-- [The air is not encrypted](bugs/034-air-is-not-encrypted.md)
 - [Somebody who can send on the link can delay reads](bugs/035-forged-packets-delay-reads.md)
 - [Keys that cannot be withdrawn, and ports without a login](bugs/036-keys-and-open-ports.md)
 - [After a restore, a change of credential locked its publisher out](bugs/change-of-credential-after-a-restore.md)
@@ -249,6 +282,70 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Mended
 
+- [The air is not encrypted](bugs/034-air-is-not-encrypted.md)
+- [A new snapshot, and a large watch, went back in an attached program](bugs/attached-answers-go-back.md)
+- [Making room in a channel let an old write undo a later one](bugs/batches-reordered-after-judgement.md)
+- [Three calls passed their deadlines, and a status showed a dead daemon's channels as live](bugs/calls-past-their-deadlines.md)
+- [A terminal heard other channels than its file named](bugs/channels-in-another-order.md)
+- [With one link cut, a restart of the third server stopped the feed](bugs/cut-link-then-restart.md)
+- [Old servers do not notice an encrypted successor](bugs/encrypted-successor-unnoticed.md)
+- [An asyncio scan and Java's `withSnapshot` turned errors into results](bugs/errors-that-became-results.md)
+- [An example dropped a repeated position](bugs/example-dropped-a-lot.md)
+- [Refused batches and `source` commands passed for signs of life](bugs/false-signs-of-life.md)
+- [A cut, doubled or ambiguous holdings file gave a complete total](bugs/files-that-read-two-ways.md)
+- [A published text became a formula in a sheet that splits at semicolons](bugs/formula-after-a-semicolon.md)
+- [A report that had arrived was refused at a change of the signing key](bugs/held-report-lost-to-a-mended-manifest.md)
+- [A held-up write did not wait for its close after a handover](bugs/held-up-write-skips-its-wait.md)
+- [A key is used before anybody has heard it](bugs/key-used-unheard.md)
+- [A power cut lost a new signing key or credential](bugs/keys-lost-in-a-power-cut.md)
+- [A bound in `left_out` was garbled](bugs/left-out-bound-is-no-text.md)
+- [Exceptions in the checks on cells let wrong values load](bugs/load-checks-with-exceptions.md)
+- [A load that waited through a restore published prices 100 times too high](bugs/load-under-an-old-schema.md)
+- [A correction or a new draft lost its source's meanings](bugs/loads-lost-their-source.md)
+- [A terminal answered one version late after a handover within a report](bugs/longer-part-from-a-successor.md)
+- [A lone server acknowledges air that never left](bugs/looped-back-air-acknowledged.md)
+- [A roll that 0.4.0 left unfinished was not ended by running it again](bugs/old-roll-never-ends.md)
+- [An unheard or full channel held up the writes to others](bugs/one-channel-refuses-others.md)
+- [One fact about a holding excused another](bugs/one-fact-excused-another.md)
+- [`replace` beside a rejoin left one voter](bugs/one-voter-left.md)
+- [The page lost a saved filter, and replaced menus that were in use](bugs/page-lost-choices.md)
+- [A portfolio stayed wrong after one refusal](bugs/portfolio-after-a-refusal.md)
+- [The standbys' probes took a second of the air past the link's rate](bugs/probes-pass-the-rate.md)
+- [A prohibited route was taken for a bad credential](bugs/prohibited-route-stops-publisher.md)
+- [A publisher hung in a forked child](bugs/publisher-in-a-forked-child.md)
+- [The Python publisher stored `b"100"` as 313030](bugs/python-bytes-stored-as-hex.md)
+- [The Python publisher's `close()` dropped what a callback had sent](bugs/python-close-drops-batches.md)
+- [The Python publisher stopped for one stale server, or a slow path](bugs/python-publisher-gives-up.md)
+- [The manual's rebuild is refused on a feed with witnesses](bugs/rebuild-refuses-witnesses.md)
+- [`recover` discards the log of a distant site that has a quorum](bugs/recover-overruns-distant-quorum.md)
+- [A rehearsal airs an encrypted feed's records in the clear, without a word](bugs/rehearsal-airs-clear.md)
+- [A relay reports success while its outputs fail](bugs/relay-ignores-its-outputs.md)
+- [A relay on a group skips the channels after an unheard one](bugs/relay-skips-later-channels.md)
+- [A relay vouches for channels that it does not repeat](bugs/relay-vouches-for-other-channels.md)
+- [A removed token went on reading](bugs/removed-token-still-read.md)
+- [A load took keys and numbers that a spreadsheet had changed](bugs/resaved-files.md)
+- [A confirmed restore was undone, and `reunite` could not be repeated](bugs/restore-confirmed-too-soon.md)
+- [A restore on an emptied server passed over servers that were added](bugs/restore-passes-over-added-servers.md)
+- [A restore filled in publishers with lenient defaults](bugs/restored-publishers-by-default.md)
+- [Results left after they had waited past their check](bugs/results-after-their-check.md)
+- [After the clocks have been ahead, a roll deletes keys before their grace is over](bugs/roll-after-fast-clocks.md)
+- [A router's refusal is forgotten when its errors are shared](bugs/routers-refusal-forgotten.md)
+- [A choice on one row changed other rows and other portfolios](bugs/row-choices-spread.md)
+- [A lost seal was not mended after a restore](bugs/seal-of-an-earlier-lineage.md)
+- [A session that had reopened was closed again](bugs/session-closed-again.md)
+- [A terminal served values that nobody had published](bugs/solved-page-of-a-later-version.md)
+- [A source belonged to whoever had its publisher's name](bugs/source-owned-by-name.md)
+- [`add-channel` reports success for a channel that a restore took away](bugs/split-called-done-after-restore.md)
+- [A watch ended because its program could not stand in for the daemon](bugs/stand-in-without-a-folder.md)
+- [A successor trusts a destination that no witness hears](bugs/successor-trusts-an-unwitnessed-destination.md)
+- [`survive` revived seats, and it and `recover` signed with a retired key](bugs/survive-revived-seats-and-keys.md)
+- [The log was trimmed past the second site's checkpoint](bugs/trim-past-the-second-site.md)
+- [One publisher could stall the feed, or fill a server's memory](bugs/unbounded-work-for-publishers.md)
+- [A key in an unpaid channel was valued as another instrument](bugs/unreadable-key-respelled.md)
+- [A power cut soon after the first start emptied the bundles](bugs/unsynced-bundle.md)
+- [The upgrade from 0.4.0 hid dead publishers](bugs/upgrade-hides-dead-publishers.md)
+- [After the upgrade from 0.4.0, a roll left out a row or a column](bugs/upgrade-reads-files-otherwise.md)
+- [Writes are acknowledged against a witness's word](bugs/witnesses-overruled.md)
 - [A late sender took more batches than it could air](bugs/late-sender-takes-too-much.md)
 - [One log of edits stood for all in the count of memory](bugs/one-log-counted-for-all.md)
 - [Large packets took a snapshot's few reports](bugs/large-packets-end-snapshots.md)

@@ -18,8 +18,11 @@ A server that is added or moved starts with that note, so that a new site stops 
 **Rejected.** A refused connection could show that a server has crashed, but a firewall gives the same answer for one that runs. Three servers need no count while two of them vote,
 but etcd cannot make a removal conditional, so they are counted too.
 
-**What no rule can mend.** If a whole majority's disks are bad and one of them is an old copy, a write can be lost without notice. That is two missing logs and an old disk of five,
+**What is left.** If a whole majority's disks are bad and one of them is an old copy, a write can be lost without notice. That is two missing logs and an old disk of five,
 or one server confirmed off and an old disk of three. The servers then see exactly what they would if the write had never been made and the copy were current, and in that case P6 has them go on.
+
+A second model read that proof, and found that it holds only if nothing that is left has heard of the write. But a write airs before it is acknowledged, so a witness, or the monitor of a server
+that was cut off from the log, may have heard its version. The two histories then differ. Servers could also stop and ask in both, which costs only availability. So this stays a known issue.
 
 **Cost.** Where one site has a majority, a crash or a cut of the other stops publishing until it returns or the operator confirms it off. Writes of the first 2 s then end with an unknown outcome.
 With three of five left, a restart of one stops acknowledgements until it has rejoined. A server that has been added and not started counts as a failed one.
