@@ -72,6 +72,17 @@ TEST(RowChoices, CashFollowsItsSideAndItsAccount) {
             "105 USD");
 }
 
+TEST(RowChoices, ARuleForSecuritiesNeitherShrinksNorDropsCash) {
+  EXPECT_EQ(Desk().confirm("Symbol,Qty,Market / AAA,1000,X / USD,500,X",
+                           {{"Market", "listed"}, {"Market:X", "times 0.01"}, {"line 3", "cash USD"}}),
+            "partial 100 USD");
+  Desk desk;
+  const std::string text = "Symbol,Quantity,Broker / AAA,10,Mine / BBB,100,- / Cash USD,500,";
+  ASSERT_EQ(desk.confirm(text, {{"Broker", "listed"}, {"Broker:-", "skip"}, {"Broker:Mine", "count"}}),
+            "600 USD");
+  EXPECT_EQ(desk.value(text + "-"), "600 USD");
+}
+
 TEST(RowChoices, CashThatMovesBelowATitleOfShortsIsAQuestion) {
   Desk desk;
   EXPECT_EQ(desk.confirm("Symbol,Qty / AAA,10 / USD,5 / Shorts / BBB,1",
@@ -131,6 +142,7 @@ TEST(Evidence, AnAliasSettlesNoValue) {
 TEST(Evidence, AStandardFileThatReadsTwoWaysIsNotComplete) {
   for (const char* text : {"Symbol,Quantity,Avg Cost / AAA,1.500,\"9,50\"",
                            "Symbol,Price,Quantity,Value / BBB,20,100,2000 / AAA,10,12",
+                           "Symbol,Quantity,Cost / AAA,1.500,315.000 / BBB,12.000,3.400.000",
                            "Symbol,Quantity,Cost / BBB,100,1900 / AAA,12",
                            "Symbol,Quantity,Cost / BBB,100 / AAA,1,200 / CCC,10\n",
                            "Symbol,Quantity,Cost / AAA,1,000", "Symbol,Quantity,Value / AAA,10,€100"}) {
@@ -180,6 +192,24 @@ TEST(Evidence, AShippedLayoutExcusesNothing) {
   EXPECT_EQ(download_total("morgan-stanley", "A,Stocks,AAA,1,10,,10,100,90,10"), "unconfirmed 100 USD");
   EXPECT_EQ(download_total("spdr", "OTHER,AAA,1,1,100,-,10,USD"), "unconfirmed 100 USD");
   EXPECT_EQ(download_total("td-direct-investing", "AAA,US,A,5,9,10,45,5000,0,0,100,0,0,0"), "partial ");
+}
+
+TEST(Evidence, CashThatIsSplitOrCutIsNotCounted) {
+  Desk desk;
+  const std::string held = "Stock,Holding,Note / AAA,10, / Cash USD,";
+  ASSERT_EQ(desk.confirm(held + "500,", {{"Note", "free"}}), "600 USD");
+  EXPECT_EQ(desk.value(held + "\"12,500.00\"\n"), "12600 USD");
+  for (const char* amount : {"12,500.00,", "$12,500\n", "12"})
+    EXPECT_EQ(desk.value(held + amount), "partial 100 USD") << amount;
+}
+
+TEST(Evidence, LotsOfOneSymbolSupplyNoRate) {
+  Desk desk;
+  const std::string head = "Symbol,Quantity,Value (EUR) / EEE,10,50 / ";
+  ASSERT_EQ(
+      desk.confirm(head + "AAA,10,90 / AAA,5,45", {{"repeats", "add"}, {"Value (EUR)", "converted value"}}),
+      "150 USD; 50 EUR");
+  EXPECT_EQ(desk.value(head + "AAA,10,360 / AAA,5,180"), "partial 50 EUR");
 }
 
 TEST(Evidence, AKeyThatCannotBeReadIsNotRespelled) {

@@ -19,6 +19,7 @@ constexpr double kNearRatio = 1.25;
 /// A value over quantity times price, which may differ by accrued interest or the time of day.
 constexpr double kMostMisfit = 1.1;
 constexpr std::size_t kMostFailedTotals = 100;
+constexpr const char* kCutRow = "the file ends in the middle of this row";
 
 bool is_within(double ratio, double most) { return ratio < most && ratio > 1 / most; }
 bool may_be_move(double ratio) { return ratio < kMostFall && ratio > 1 / kMostRise; }
@@ -48,7 +49,7 @@ bool may_be_one_number(std::string_view first, std::string_view second) {
   };
   if (first.starts_with('-')) first.remove_prefix(1);
   return !first.empty() && first.size() <= 3 && digits(first) == first.size() && digits(second) == 3 &&
-         (second.size() == 3 || second[3] == '.');
+         (second.size() == 3 || second[3] == '.' || second[3] == ' ');
 }
 
 class Checker {
@@ -58,6 +59,7 @@ class Checker {
 
   void run() {
     survey();
+    for (std::size_t index = 0; index < reading_.rows.size(); ++index) check_cash(index);
     for_each_line([&](const Line& line) {
       if (line.holding.doubt.empty()) line.holding.doubt = doubt_of(line);
       if (line.quote.listed) check_name(line);
@@ -109,7 +111,6 @@ class Checker {
       RowReading& use = reading_.rows[index];
       if (!use.holding) continue;
       Holding& holding = reading_.holdings[*use.holding];
-      if (holding.kind == Holding::Kind::kCash) check_cash(use, holding);
       if (holding.kind != Holding::Kind::kInstrument) continue;
       const Table& table = layout_.tables[use.place.table.value()];
       visit(Line{index, sheet_.rows[index], table, use, holding, market_.need(holding.key),
@@ -118,9 +119,12 @@ class Checker {
   }
 
   void survey() {
+    // Lots of one key share its split and its multiplier, so they are one witness of a rate.
+    std::set<std::pair<std::string, std::string_view>> rated;
     for_each_line([&](const Line& line) {
       line.use.worth = line.holding.quantity.approximate() * line.quote.price.value_or(0) * line.multiplier();
-      if (const auto misfit = line.misfit(); misfit && line.is_converted())
+      if (const auto misfit = line.misfit();
+          misfit && line.is_converted() && rated.emplace(line.price_currency(), line.holding.key).second)
         rates_[line.price_currency()].push_back(*misfit);
       if (line.quote.listed && line.quote.currency.empty() && !line.currency.empty())
         unchecked_currencies_.insert(line.currency);
@@ -131,8 +135,37 @@ class Checker {
     for (auto& [currency, rates] : rates_) std::ranges::sort(rates);
   }
 
-  void check_cash(RowReading& use, Holding& holding) const {
+  /// Lines of cash often have a width of their own, so the cell of the amount is what is judged.
+  [[nodiscard]] std::string_view doubt_of_cash_cells(std::size_t index, const Amount& amount) const {
+    const Row& row = sheet_.rows[index];
+    const std::optional<std::size_t> table = reading_.rows[index].place.table;
+    const std::size_t columns = table ? layout_.tables[*table].columns.size() : 0;
+    const auto has = [&](Role role) {
+      return table && any_number_in(row.cell(layout_.tables[*table].find(role)));
+    };
+    const bool has_two_figures = has(Role::kQuantity) && (has(Role::kValue) || has(Role::kConvertedValue));
+    const bool may_be_cut = index + 1 == sheet_.rows.size() && !sheet_.ends_in_break && row.width < columns;
+    for (std::size_t column = 0; column < row.cells.size(); ++column) {
+      const std::string_view cell = row.cell(column);
+      const std::optional<Figure> figure = figure_in(cell, reading_.decimal_mark);
+      if (!figure || (figure->amount != amount && -figure->amount != amount)) continue;
+      if (may_be_cut && column + 1 == row.width) return kCutRow;
+      const std::string_view next = row.cell(column + 1);
+      const bool is_stated_twice =
+          row.width <= columns && (has_two_figures || any_number_in(next) == figure->amount);
+      if (sheet_.separator == ',' && !is_stated_twice &&
+          may_be_one_number(cell.substr(cell.find_first_of("0123456789")), next))
+        return "its amount may go on in the next cell: quote it, or write it with its decimals";
+    }
+    return {};
+  }
+
+  void check_cash(std::size_t index) {
+    RowReading& use = reading_.rows[index];
+    if (!use.holding || reading_.holdings[*use.holding].kind != Holding::Kind::kCash) return;
+    Holding& holding = reading_.holdings[*use.holding];
     use.worth = holding.quantity.approximate();
+    holding.doubt = doubt_of_cash_cells(index, holding.quantity);
     if (!use.quantity || !use.value || use.quantity->sign() == 0) return;
     const Table& table = layout_.tables[use.place.table.value()];
     const std::optional<std::size_t> converted =
@@ -234,7 +267,7 @@ class Checker {
     const bool lacks_figures = !line.use.price && !line.use.value && !next.values.contains(kBlank);
     const bool is_short = rows == 1 || width < widths_.at(&line.table).rbegin()->first;
     const bool is_cut = !next.header.empty() && (lacks_figures || (is_short && !sheet_.ends_in_break));
-    return is_cut ? "the file ends in the middle of this row" : "";
+    return is_cut ? kCutRow : "";
   }
 
   /// A new symbol's name passes if the line's figures or the feed's own name bear it out. A name that has

@@ -16,6 +16,8 @@ namespace kestrel::valuation {
 namespace {
 
 constexpr std::size_t kMostNews = 1000;
+constexpr std::string_view kConflictOfChoices =
+    "the choice on this line conflicts with that on one of its values or its title: change one";
 
 /// What the layout's rules together do to a row.
 struct Verdict {
@@ -23,6 +25,7 @@ struct Verdict {
   std::string currency;
   Amount factor = Amount(Decimal{1, 0});
   bool is_minus = false;
+  bool has_rule_for_securities = false;  ///< A value has a rule that may not be meant for cash.
 
   [[nodiscard]] bool counts() const { return effect == Effect::kCount || effect == Effect::kMinus; }
   [[nodiscard]] bool is_cash() const { return effect == Effect::kCash || effect == Effect::kOwed; }
@@ -35,6 +38,19 @@ struct Verdict {
     } else if (counts() && rule.effect != Effect::kCount) {
       effect = rule.effect;
       currency = rule.argument;
+    }
+  }
+
+  /// An account that is left out takes its cash with it. A blank or a kind of figure names no account, and a
+  /// factor may be one of prices.
+  void apply_listed(const Rule& rule, std::string_view value) {
+    apply(rule);
+    has_rule_for_securities = has_rule_for_securities || rule.effect == Effect::kTimes;
+    if (rule.effect != Effect::kSkip || !is_cash() || value == kBlank || is_blank(value)) return;
+    if (value.starts_with('<') || shape_of(value) == kZero) {
+      has_rule_for_securities = true;
+    } else {
+      effect = Effect::kSkip;
     }
   }
 
@@ -195,10 +211,8 @@ class Reader {
       if (column.role != Role::kListed && !column.counts()) continue;
       const auto [key, rule] = listing_of(column, row().cell(number), use.quantity, reading_.decimal_mark);
       if (key.empty()) continue;
-      if (rule != nullptr) verdict.apply(*rule);
-      // An account that is left out takes its cash with it.
-      if (rule != nullptr && rule->effect == Effect::kSkip && verdict.is_cash() && key != kBlank)
-        verdict.effect = Effect::kSkip;
+      if (rule != nullptr && column.counts()) verdict.apply(*rule);
+      if (rule != nullptr && !column.counts()) verdict.apply_listed(*rule, key);
       const bool is_other_date =
           key == kOneDate && use.identity &&
           dates_.emplace(&column, row().cell(number)).first->second != row().cell(number);
@@ -242,9 +256,7 @@ class Reader {
                      ? Effect::kUnclear
                      : verdict.effect;
     if (use.effect != Effect::kSkip && use.effect != Effect::kTotal) add_holding(use, verdict);
-    if (is_contradicted)
-      reading_.holdings.back().doubt =
-          "the choice on this line conflicts with that on one of its values or its title: change one";
+    if (is_contradicted) reading_.holdings.back().doubt = kConflictOfChoices;
   }
 
   /// Says whether the row is one.
@@ -320,6 +332,7 @@ class Reader {
     if (verdict.is_minus && holding.quantity.positive()) holding.quantity = -holding.quantity;
     if (use.effect == Effect::kCash) {
       name_cash(holding, verdict.currency);
+      if (verdict.has_rule_for_securities) holding.doubt = kConflictOfChoices;
     } else if (use.effect == Effect::kUnclear) {
       holding.doubt = use.identity ? "it is not known what this line is"
                       : quantity   ? "no symbol"

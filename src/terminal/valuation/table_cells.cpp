@@ -38,7 +38,9 @@ DecimalMark decimal_mark_in(const Sheet& sheet, const Layout& layout, const std:
       const std::string_view cell = sheet.rows[index].cell(column);
       const bool has_figures =
           columns[column].counts() || (role >= Role::kPrice && role <= Role::kConvertedValue);
-      if (cell.find_first_of(has_figures ? ".," : ",") == std::string::npos) continue;
+      // An unread cell tells only against the decimal point, by a comma or by several points.
+      if (cell.find(',') == std::string::npos && std::ranges::count(cell, '.') < (has_figures ? 1 : 2))
+        continue;
       const std::optional<Figure> by_point = figure_in(cell, '.');
       const std::optional<Figure> by_comma = figure_in(cell, ',');
       has_decimal_comma = has_decimal_comma || (by_comma && !by_point && any_number_in(cell));

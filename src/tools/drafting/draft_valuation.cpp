@@ -162,10 +162,14 @@ RuleColumns price_columns(const importer::Source& source, const Schema& schema) 
 }
 
 void propose_prices(const RuleColumns& prices, nlohmann::ordered_json& rules, Notes& notes) {
+  // Where prices go below zero, as those of spreads do, -1 is one like any other.
+  const bool has_negatives =
+      std::ranges::any_of(prices, [](const RuleColumn& it) { return it.range && it.range->first < 0; });
+  if (!has_negatives) rules["no_value"].push_back("-1");
   for (const RuleColumn& price : prices) {
     rules["price"].push_back(price.field->name);
     for (const std::string& mark : price.marks) {
-      if (mark != "-1") rules["no_value"].push_back(mark);
+      if (has_negatives || mark != "-1") rules["no_value"].push_back(mark);
     }
     price.describe("price", notes);
   }
@@ -207,7 +211,7 @@ DraftedRules draft_valuation(const importer::InputFile& file, const importer::So
     }
   });
   nlohmann::ordered_json rules = {{"price", nlohmann::json::array()},
-                                  {"no_value", nlohmann::ordered_json::array({"0", "-1"})}};
+                                  {"no_value", nlohmann::ordered_json::array({"0"})}};
   const RuleColumn* currency = currencies.empty() ? nullptr : currencies.data();
   const std::string doubt = named.empty() ? doubt_on_currency(source, prices, currency) : "";
   if (!doubt.empty()) return propose_none(doubt);

@@ -395,7 +395,8 @@ TEST_F(Draft, TakesNoMarkForAPriceOrAMultiplier) {
     EXPECT_THAT(notes, HasSubstr("Took " + mark));
   }
   for (const std::string price : {"-10", "-0.10", "-37.63", "99.99", "9999"})
-    EXPECT_THAT(rules_for("symbol,last\nAAA," + price + "\n"), HasSubstr(R"("no_value":["0","-1"])"))
+    EXPECT_THAT(rules_for("symbol,last\nAAA," + price + "\n"),
+                HasSubstr(price.starts_with('-') ? R"("no_value":["0"])" : R"("no_value":["0","-1"])"))
         << price;
   rules_for("symbol,last\nAAA,-5\n");
   EXPECT_THAT(notes, HasSubstr("If a negative one stands for no value"));
@@ -424,6 +425,15 @@ TEST_F(Draft, ProposesOnlyACurrencyThatItCanName) {
   EXPECT_EQ(rules_for("Prices in pence\nTicker,Price,Currency\nAAA,70.5,GBP\nBBB,55.2,GBP\n"), "");
   EXPECT_THAT(notes, HasSubstr("speaks of pence"));
   EXPECT_THAT(rules_for("Ticker,\"Price (RMB, CNY)\"\nAAA,70.5\n"), Not(HasSubstr("currency")));
+}
+
+TEST_F(Draft, TakesMinusOneForAPriceWhereOthersAreNegative) {
+  EXPECT_THAT(rules_for("symbol,last,close\nAAA,0.25,-0.40\nBBB,70,71\n"), HasSubstr(R"("no_value":["0"])"));
+}
+
+TEST_F(Draft, TakesMinusOneForThePriceOfASpreadThatWasPositive) {
+  const std::string rules = rules_for("symbol,last,close\nCLG7-CLH7,0.25,0.40\n");
+  expect_failure("it is no price", [&] { EXPECT_THAT(rules, HasSubstr(R"(["0"])")) << "it is no price"; });
 }
 
 TEST_F(Draft, TakesNoPenceForPounds) {

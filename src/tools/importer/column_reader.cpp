@@ -53,26 +53,35 @@ bool has_leading_zero(std::string_view cell) {
   return cell.size() > 1 && cell.front() == '0' && std::ranges::all_of(cell, is_decimal_digit);
 }
 
+ColumnReader::Marks::Marks(std::vector<std::string> texts, char decimal_mark)
+    : texts_(std::move(texts)), decimal_mark_(decimal_mark) {
+  for (const std::string& mark : texts_) {
+    // The mark may have been given for a file with the other decimal mark.
+    std::optional<std::string> number = shortest_number(mark, decimal_mark);
+    if (!number) number = shortest_number(mark, decimal_mark == ',' ? '.' : ',');
+    if (number) numbers_.push_back(*number);
+  }
+}
+
+bool ColumnReader::Marks::has(std::string_view cell) const {
+  if (texts_.empty()) return false;
+  if (std::ranges::count(texts_, csv::trimmed(cell)) > 0) return true;
+  if (numbers_.empty()) return false;
+  const auto number = shortest_number(csv::trimmed(cell), decimal_mark_);
+  return number && std::ranges::count(numbers_, *number) > 0;
+}
+
 ColumnReader::ColumnReader(const Source& source, std::size_t column)
     : source_(source),
       declared_(source.columns[column]),
       column_(column),
-      times_(declared_.date_formats, source.utc_offset.empty() ? "Z" : source.utc_offset) {
-  for (const std::string& mark : declared_.no_value) {
-    // The mark may have been given for a file with the other decimal mark.
-    std::optional<std::string> number = shortest_number(mark, source.decimal_mark.value_or('.'));
-    if (!number) number = shortest_number(mark, source.decimal_mark == ',' ? '.' : ',');
-    if (number) no_value_numbers_.push_back(*number);
-  }
-}
+      no_value_(declared_.no_value, source.decimal_mark.value_or('.')),
+      doubted_(declared_.doubted_marks, source.decimal_mark.value_or('.')),
+      times_(declared_.date_formats, source.utc_offset.empty() ? "Z" : source.utc_offset) {}
 
 std::string_view ColumnReader::filled(const csv::TableRow& row) const {
   const std::string_view cell = written(row);
-  if (declared_.no_value.empty()) return cell;
-  if (std::ranges::count(declared_.no_value, csv::trimmed(cell)) > 0) return {};
-  if (no_value_numbers_.empty()) return cell;
-  const auto number = shortest_number(csv::trimmed(cell), source_.decimal_mark.value_or('.'));
-  return number && std::ranges::count(no_value_numbers_, *number) > 0 ? "" : cell;
+  return no_value_.has(cell) ? std::string_view() : cell;
 }
 
 void ColumnReader::refuse(std::string_view cell, std::string_view problem) const {
@@ -92,6 +101,10 @@ void ColumnReader::check_text(std::string_view cell) const {
 Value ColumnReader::value(const csv::TableRow& row, const Field& field) const {
   const std::string_view cell = field.type == FieldType::kText ? filled(row) : csv::trimmed(filled(row));
   if (cell.empty()) return {};
+  if (doubted_.has(cell))
+    refuse(cell,
+           "stands for no value in only some sources of its field: give it to --no-value, or give "
+           "--trust-file to store it");
   if (field.type == FieldType::kTimestamp) return timestamp(cell, field);
   if (!is_textual(field.type)) return number(cell, field);
   check_text(cell);

@@ -32,6 +32,18 @@ class ColumnReader {
   [[nodiscard]] Value value(const csv::TableRow& row, const Field& field) const;
 
  private:
+  /// Cells with a meaning of their own. A number among them is known however it is written.
+  class Marks {
+   public:
+    Marks(std::vector<std::string> texts, char decimal_mark);
+    [[nodiscard]] bool has(std::string_view cell) const;
+
+   private:
+    std::vector<std::string> texts_;
+    std::vector<std::string> numbers_;  ///< Plain, and without trailing zeros.
+    char decimal_mark_;
+  };
+
   [[nodiscard]] Value number(std::string_view cell, const Field& field) const;
   [[nodiscard]] Value timestamp(std::string_view cell, const Field& field) const;
   [[noreturn]] void refuse(std::string_view cell, std::string_view problem) const;
@@ -39,7 +51,8 @@ class ColumnReader {
   const Source& source_;
   const SourceColumn& declared_;
   std::size_t column_;
-  std::vector<std::string> no_value_numbers_;  ///< Plain, and without trailing zeros.
+  Marks no_value_;
+  Marks doubted_;
   TimeSpelling times_;
 };
 

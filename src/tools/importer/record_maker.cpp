@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <tuple>
 #include <utility>
 
 #include "base/record/text.h"
@@ -14,14 +15,12 @@ namespace {
 
 constexpr std::size_t kRowsThatShowAHabit = 3;
 
-/// Whether a cell is the end of one row and the start of a later one, as between two stray quotes.
-bool spans_rows(std::string_view cell, std::size_t before, std::size_t after, char usual_separator) {
-  const std::string_view first = cell.substr(0, cell.find_first_of("\r\n"));
-  const std::string_view last = cell.substr(cell.find_last_of("\r\n") + 1);
-  return std::ranges::any_of(usual_separator + std::string(",;\t|"), [&](char separator) {
-    return std::cmp_equal(std::ranges::count(first, separator), after) &&
-           std::cmp_equal(std::ranges::count(last, separator), before);
-  });
+void append_cells(csv::TableRow& row, std::string_view line, char separator) {
+  for (std::size_t end = line.find(separator); end != std::string::npos; end = line.find(separator)) {
+    row.cells.push_back(line.substr(0, end));
+    line.remove_prefix(end + 1);
+  }
+  row.cells.push_back(line);
 }
 
 std::vector<bool> price_flags(const Schema& schema) {
@@ -67,14 +66,49 @@ void RecordMaker::check_width(const csv::TableRow& row) {
                     row.cells.size(), *width_));
   }
   width_ = row.cells.size();
-  // A cell that fills no field can swallow rows too.
-  for (std::size_t at = 0; at < columns; ++at) {
+}
+
+void RecordMaker::watch_line_breaks(const csv::TableRow& row) {
+  for (std::size_t at = 0; at < source_.columns.size(); ++at) {
     const SourceColumn& column = source_.columns[at];
-    if (!column.field.empty() || row.cells[at].find_first_of("\r\n") == std::string::npos) continue;
+    const bool is_checked_when_read = !column.field.empty() && !column.line_breaks;
+    if (is_checked_when_read || row.cells[at].find_first_of("\r\n") == std::string::npos) continue;
     if (!column.line_breaks) ColumnReader(source_, at).check_text(row.cells[at]);
-    if (spans_rows(row.cells[at], at, row.cells.size() - 1 - at, source_.separator))
-      throw InputError(fmt::format("a stray quote in column {} has swallowed rows", at + 1));
+    if (!swallowing_line_ && spans_rows(row, at)) swallowing_line_ = row.line;
   }
+}
+
+/// Whether a cell is the end of one row and the start of a later one, as between two stray quotes.
+bool RecordMaker::spans_rows(const csv::TableRow& row, std::size_t column) const {
+  const auto cell = row.cells.begin() + static_cast<std::ptrdiff_t>(column);
+  return std::ranges::any_of(source_.separator + std::string(",;\t|"), [&](char separator) {
+    csv::TableRow first;
+    first.cells.assign(row.cells.begin(), cell);
+    append_cells(first, cell->substr(0, cell->find_first_of("\r\n")), separator);
+    csv::TableRow last;
+    append_cells(last, cell->substr(cell->find_last_of("\r\n") + 1), separator);
+    last.cells.insert(last.cells.end(), cell + 1, row.cells.end());
+    const std::size_t width = row.cells.size();
+    if (first.cells.size() != width || last.cells.size() != width) return false;
+    const bool has_whole_row = std::cmp_greater_equal(std::ranges::count(*cell, separator), 2 * (width - 1));
+    return has_whole_row || (is_record(first) && is_record(last));
+  });
+}
+
+bool RecordMaker::is_record(const csv::TableRow& row) const {
+  try {
+    for (std::size_t at = 0; at < fields_.size(); ++at)
+      std::ignore = cells_[at].value(row, schema_.fields[fields_[at]]);
+    return !key_of(row).empty();
+  } catch (const InputError&) {
+    return false;
+  }
+}
+
+void RecordMaker::check_quotes() const {
+  if (!swallowing_line_) return;
+  throw InputError(fmt::format(
+      "line {}: a stray quote may have swallowed rows. If none has, give --trust-file", *swallowing_line_));
 }
 
 void RecordMaker::check_against_header(std::size_t header_width) const {
@@ -97,6 +131,7 @@ std::string RecordMaker::key_of(const csv::TableRow& row) const {
 
 const Row& RecordMaker::read(const csv::TableRow& row) {
   check_width(row);
+  watch_line_breaks(row);
   watch_last_cell(row.cells.back());
   values_[kKeyField] = key_of(row);
   is_delete_ = delete_column_ && csv::trimmed(row.cells[*delete_column_]) == source_.deletes->cell;
@@ -128,6 +163,7 @@ void RecordMaker::watch_number(std::string_view cell, FieldIndex field, std::uin
 
 void RecordMaker::absorb(const RecordMaker& later) {
   if (!width_) width_ = later.width_;
+  if (!swallowing_line_) swallowing_line_ = later.swallowing_line_;
   if (!two_way_) two_way_ = later.two_way_;
   is_mark_proved_ = is_mark_proved_ || later.is_mark_proved_;
   if (later.rows_ == 0) return;

@@ -32,8 +32,13 @@ class RecordMaker {
   void check_against_header(std::size_t header_width) const;
   /// For a file that ends within its last row. Refuses a last cell that is shorter than all above it.
   void check_last_cell() const;
+  /// Refuses a cell of several lines that reads as rows.
+  void check_quotes() const;
 
  private:
+  void watch_line_breaks(const csv::TableRow& row);
+  [[nodiscard]] bool spans_rows(const csv::TableRow& row, std::size_t column) const;
+  [[nodiscard]] bool is_record(const csv::TableRow& row) const;
   void check_width(const csv::TableRow& row);
   [[nodiscard]] std::string key_of(const csv::TableRow& row) const;
   void watch_number(std::string_view cell, FieldIndex field, std::uint64_t line);
@@ -51,6 +56,7 @@ class RecordMaker {
   Row values_;
 
   std::optional<std::size_t> width_;  ///< The first row's.
+  std::optional<std::uint64_t> swallowing_line_;
   bool is_mark_proved_ = false;
   std::optional<CellAt> two_way_;
   std::size_t rows_ = 0;

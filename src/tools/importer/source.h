@@ -30,6 +30,8 @@ struct SourceColumn {
   bool leading_zeros = false;             ///< Its whole numbers may be padded, as in 00150.
   std::vector<std::string> no_value;      ///< Cells that stand for no value, as an empty one does.
   std::vector<std::string> date_formats;  ///< See TimeSpelling.
+  /// Only in a correction: cells that stand for no value in some sources of the field, and not in others.
+  std::vector<std::string> doubted_marks;
 
   bool operator==(const SourceColumn&) const = default;
 };

@@ -42,25 +42,37 @@ bool has_given_names(const Source& source, const std::vector<std::string>& names
   });
 }
 
-/// A provider's file whose columns have moved or gone may still have only the names of fields.
+/// A provider's file whose columns have moved, come or gone may still have only the names of fields.
 void check_same_fields(const Source& correction, const Source& declared) {
-  std::string other;
+  const auto is_in_file = [&](const std::string& label) { return correction.find_column(label).has_value(); };
+  if (!declared.has_header || !std::ranges::all_of(declared.key.columns, is_in_file)) return;
   for (const SourceColumn& column : correction.columns) {
     const auto same = std::ranges::find_if(
         declared.columns, [&](const SourceColumn& it) { return csv::same_header(it.header, column.header); });
     if (same == declared.columns.end()) continue;
     const bool deletes =
         declared.deletes && &declared.columns[declared.column(declared.deletes->column)] == &*same;
-    const bool is_left_out = same->field.empty() && correction.columns.size() < declared.columns.size();
-    if (deletes || (!column.field.empty() && same->field != column.field && !is_left_out))
-      other = column.header;
+    if (deletes || (!column.field.empty() && same->field != column.field)) {
+      throw InputError(
+          fmt::format("its column {} means something else in the source {}. If the file is not of that "
+                      "source, name its fields with --columns",
+                      in_quotes(column.header), in_quotes(declared.name)));
+    }
   }
-  const auto is_declared = [&](const SourceColumn& it) {
-    return declared.find_column(it.header).has_value();
-  };
-  if (other.empty() || !declared.has_header || !std::ranges::all_of(correction.columns, is_declared)) return;
-  throw InputError(fmt::format("its column {} means something else in the source {}", in_quotes(other),
-                               in_quotes(declared.name)));
+}
+
+/// `lists` are the marks for no value of each source of the column's field.
+void add_declared_marks(SourceColumn& column, const std::set<std::vector<std::string>>& lists,
+                        bool is_trusted) {
+  for (const std::vector<std::string>& list : lists) {
+    for (const std::string& mark : list) {
+      if (std::ranges::all_of(lists, [&](const auto& it) { return std::ranges::count(it, mark) > 0; })) {
+        column.no_value.push_back(mark);
+      } else if (!is_trusted) {
+        column.doubted_marks.push_back(mark);
+      }
+    }
+  }
 }
 
 }  // namespace
@@ -102,17 +114,22 @@ void add_remembered_meanings(Source& source, const ImportOptions& remembered) {
 
 void add_declared_meanings(Source& correction, const std::vector<Source>& declared, const Schema& schema,
                            const ImportOptions& options) {
-  for (const Source& source : declared) check_same_fields(correction, source);
+  if (options.column_names.empty()) {
+    for (const Source& source : declared) check_same_fields(correction, source);
+  } else if (!has_given_names(correction, options.column_names)) {
+    throw InputError("--columns disagrees with its header");
+  }
   std::set<std::string> offsets;
   for (SourceColumn& column : correction.columns) {
     const std::optional<FieldIndex> field = schema.find(column.field);
     if (!field) continue;
     std::set<std::vector<std::string>> date_formats;
+    std::set<std::vector<std::string>> marks;
     std::set<std::string> signs;
     for (const Source& source : declared) {
       const auto same = std::ranges::find(source.columns, column.field, &SourceColumn::field);
       if (same == source.columns.end()) continue;
-      column.no_value.insert(column.no_value.end(), same->no_value.begin(), same->no_value.end());
+      marks.insert(same->no_value);
       column.leading_zeros = column.leading_zeros || same->leading_zeros;
       date_formats.insert(same->date_formats);
       signs.insert(same->sign);
@@ -120,6 +137,7 @@ void add_declared_meanings(Source& correction, const std::vector<Source>& declar
       correction.trim = correction.trim || source.trim;
       correction.doubts_decimal_mark = correction.doubts_decimal_mark || source.decimal_mark == ',';
     }
+    add_declared_marks(column, marks, options.trusted);
     // Where the sources differ, only a cell that needs neither is read.
     if (date_formats.size() > 1) column.date_formats.clear();
     if (date_formats.size() == 1) column.date_formats = *date_formats.begin();

@@ -128,6 +128,7 @@ std::vector<std::uint64_t> read_rows(const InputFile& file, Source source, const
                              bad_rows.lines()));
   table.finish();
   if (!options.decimal_mark) maker.check_decimal_mark(table.separator());
+  if (!options.trusted) maker.check_quotes();
   if (!options.trusted) maker.check_against_header(table.header_width());
   if (!options.trusted && table.ends_within_row()) maker.check_last_cell();
   read.fields = maker.fields();

@@ -240,6 +240,17 @@ TEST_F(SourceReader, LetsNoIgnoredColumnSwallowRows) {
   EXPECT_EQ(read(head + "A,\"two\nlines\",x\n"), "A x");
 }
 
+TEST_F(SourceReader, TellsAnAddressFromSwallowedRows) {
+  for (const char* field : {"", "name"}) {
+    source.columns[2] = {.header = "Name", .field = field, .line_breaks = true};
+    EXPECT_THAT(read(head + "A,1,\"1 Elm St\nSALEM, OR, 97301\"\n"), testing::StartsWith("A 1.000"));
+    for (const char* rows : {"A,1,\"\nB,2,\"\n", "A,1,\"\nB,2,y\nC,n/a,\"\n"}) {
+      EXPECT_THAT(read(head + rows), HasSubstr("stray quote")) << field;
+      EXPECT_THAT(read(head + rows, {.trusted = true}), testing::StartsWith("A 1.000"));
+    }
+  }
+}
+
 TEST_F(SourceReader, TakesNoCodeForANumberAndNoShortDateForACount) {
   source.columns[1].field = "lot";
   EXPECT_THAT(read(head + "A,012345678,x\n"), is_misfit("`leading_zeros`"));

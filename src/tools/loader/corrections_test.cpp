@@ -36,5 +36,25 @@ TEST_F(Corrections, AreRefusedIfACellReadsTwoWays) {
   EXPECT_EQ(feed.get("A", "close"), "1.500");
 }
 
+TEST_F(Corrections, TakeNoMarkThatOnlySomeSourcesHave) {
+  feed.declare(R"(name = "venue"
+      role = "updates"
+      key = { columns = ["Code"] }
+      columns = [{ header = "Code" }, { header = "Last", field = "close", no_value = ["0"] }])");
+  EXPECT_THROW(feed.load("Symbol,Close\nA,0.00\n"), InputError);
+  EXPECT_THROW(feed.load("Symbol,Close\nA,99999\n"), InputError);
+  EXPECT_EQ(feed.get("A", "close"), "5.000");
+}
+
+TEST_F(Corrections, AreNotMadeOfAFileThatGainedOrLostAColumn) {
+  feed.declare(R"(name = "venue"
+      role = "updates"
+      key = { columns = ["Symbol"] }
+      columns = [{ header = "Symbol" }, { header = "Close" }, { header = "Venue", field = "name" }])");
+  for (const char* text : {"Symbol,Close\nA,7\n", "Symbol,Close,At\nA,7,\n"})
+    EXPECT_EQ(objection_to([&] { feed.load(text); }), Objection::kNoSource) << text;
+  EXPECT_EQ(feed.get("A", "close"), "5.000");
+}
+
 }  // namespace
 }  // namespace kestrel::loader
