@@ -9,8 +9,8 @@ the old value came back when the path healed.
 judged by all three, but the wait for a trailing close only by the first.
 
 **Fix.** Both ask `ClosedConnections::may_undo`. By reading, a source's deletes escaped the rule too, and now count as writes. So did a backlog of over 16 MiB in the server's
-own socket, which passed for evidence of an open connection. That one has no test.
+own socket, which passed for evidence of an open connection.
 
 **Cost.** A write on a connection that has been idle since before a takeover, or for 500,000 writes of its publisher, waits 50 ms and ten round trips.
 
-**Test.** `ClosedConnection.AWriteWaitsForItsCloseWhereverTheLaterOneIsRemembered`.
+**Tests.** `ClosedConnection.AWriteWaitsForItsCloseWhereverTheLaterOneIsRemembered` and `BacklogGauge.WhatTheServersOwnSocketHeldAtTheCloseIsNoEvidenceHoweverMuchItIs`.

@@ -18,9 +18,6 @@ constexpr int kOn = 1;
 /// The most that a time in TCP_INFO can be out by.
 constexpr Duration kTick = std::chrono::milliseconds(10);
 
-/// More than the publisher's socket and the network hold.
-constexpr std::uint64_t kMostBacklogBytes = std::uint64_t{16} << 20U;
-
 /// More than an alert's record takes under any cipher.
 constexpr std::size_t kAlertBytes = 128;
 
@@ -145,7 +142,9 @@ std::size_t DatedSocket::receive(boost::asio::mutable_buffer into, Error& error)
   setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_QUICKACK, &kOn, sizeof kOn);
   note_arrival(stamp_of(message));
   review_sendings();
-  review_backlog(size);
+  Error ignored;
+  const auto unread = [&] { return socket_.available(ignored); };
+  open_until_ = std::max(open_until_, backlog_.note_read(size, os::local_now(), unread));
   return size;
 }
 
@@ -160,15 +159,6 @@ void DatedSocket::note_arrival(std::optional<FeedTime> stamp) {
   const bool first = received_ == Instant();
   received_ = std::max(earliest, std::min({now - age, latest, now}));
   if (first) open_until_ = std::min(open_until_, received_ - handshake_);
-}
-
-void DatedSocket::review_backlog(std::size_t bytes_read) {
-  read_since_mark_ += bytes_read;
-  if (read_since_mark_ < unread_at_mark_ + kMostBacklogBytes) return;
-  open_until_ = std::max(open_until_, std::exchange(mark_, os::local_now()));
-  read_since_mark_ = 0;
-  Error ignored;
-  unread_at_mark_ = socket_.available(ignored);
 }
 
 void DatedSocket::note_sending() {

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/record/basics.h"
+#include "server/resp/backlog_gauge.h"
 
 namespace kestrel::resp {
 
@@ -104,8 +105,6 @@ class DatedSocket {
 
   std::size_t receive(boost::asio::mutable_buffer into, Error& error);
   void note_arrival(std::optional<FeedTime> stamp);
-  /// A publisher that goes on to send more than any backlog had not closed its connection.
-  void review_backlog(std::size_t bytes_read);
   void note_sending();
   void review_sendings();
 
@@ -115,9 +114,7 @@ class DatedSocket {
   Duration round_trip_{};
   Instant open_until_;
   Instant received_;
-  Instant mark_;
-  std::uint64_t unread_at_mark_ = 0;
-  std::uint64_t read_since_mark_ = 0;
+  BacklogGauge backlog_;
   std::uint64_t written_ = 0;
   std::vector<Sending> untaken_;  ///< The oldest and the newest, at most.
 };

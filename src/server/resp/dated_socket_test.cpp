@@ -171,5 +171,16 @@ TEST_F(DatedSocketTest, WhatLooksLikeATlsCloseCountsUntilItIsDecryptedOrMoreFoll
   EXPECT_FALSE(closed());
 }
 
+TEST(BacklogGauge, WhatTheServersOwnSocketHeldAtTheCloseIsNoEvidenceHoweverMuchItIs) {
+  constexpr std::size_t kPiece = BacklogGauge::kMostBytes / 4;
+  const Instant closed = os::local_now();
+  BacklogGauge gauge;
+  for (std::size_t unread = 16 * kPiece; unread > 0;) {
+    unread -= kPiece;
+    EXPECT_LT(gauge.note_read(kPiece, closed, [&] { return unread; }), closed);
+  }
+  EXPECT_EQ(gauge.note_read(BacklogGauge::kMostBytes, closed + 1s, [] { return 0U; }), closed);
+}
+
 }  // namespace
 }  // namespace kestrel::resp
