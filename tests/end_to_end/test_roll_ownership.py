@@ -27,6 +27,7 @@ def test_keys_under_another_publishers_prefix_stay(make_feed, tmp_path):
 
 def test_the_unmarked_keys_of_an_export_stay_and_a_deleted_one_needs_room_for_its_mark(make_feed, tmp_path):
     schema = SCHEMA | {"fields": [*SCHEMA["fields"], {"name": "dropped_on", "type": "int"}]}
+    schema |= {"version": 1, "groups": [["note", "dropped_on"]]}  # As a feed prints it.
     feed = make_feed(schema=schema, records="symbol,note,dropped_on\nEQ:A,x,\nEQ:B,x,20250225\nFX:A,x,\n")
     roll(feed, tmp_path)
     with pytest.raises(redis.ResponseError, match="no room for its mark"):

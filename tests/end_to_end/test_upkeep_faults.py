@@ -87,16 +87,26 @@ def test_a_roll_keeps_the_grace_after_fast_clocks_were_set_right(make_feed, tmp_
     assert first.redis().exists("K1000")
 
 
-@known_fault("any int field of that name is taken for the mark")
+def test_a_new_feed_has_no_field_of_its_own_under_the_marks_name(make_feed, tmp_path):
+    records, schema = tmp_path / "own.csv", tmp_path / "own.json"
+    create = "create", tmp_path / "new", "--schema", schema, "--records", records
+    records.write_text("symbol,volume,dropped_on\nAAPL,1,20240101\nMSFT,1,\n")
+    schema.write_text(kestrel("draft", records).stdout)
+    assert "Rename that field" in kestrel(*create, check=False).stderr
+    assert "Rename that field" in kestrel(*create[:4], check=False).stderr
+    schema.write_text(make_feed().redis().execute_command("KESTREL.SCHEMA"))
+    records.write_text("symbol,dropped_on\nAAPL,7\n")
+    assert "'AAPL' has 7" in kestrel(*create, check=False).stderr
+    records.write_text("symbol,dropped_on\nAAPL,20240101\n")
+    kestrel(*create)
+
+
 def test_a_roll_leaves_a_feeds_own_field_of_the_marks_name_alone(make_feed, tmp_path):
-    types = {"symbol": "text", "volume": "int", "dropped_on": "int"}
-    schema = {"key": "symbol", "fields": [{"name": name, "type": kind} for name, kind in types.items()]}
     (file := tmp_path / "roll.csv").write_text("symbol,volume\nAAPL,1\nMSFT,2\n")
-    (server,) = make_feed(schema=schema, records=file).servers
+    (server,) = make_feed(records=file).servers
     server.redis().hset("AAPL", "dropped_on", 7)
-    command(server, "load", file, "--replace")
-    if server.redis().hget("AAPL", "dropped_on") is None:
-        pytest.fail("the roll cleared a value that is no mark")
+    assert "would be lost" in command(server, "load", file, "--replace", check=False).stderr
+    assert server.redis().hget("AAPL", "dropped_on") == "7"
 
 
 def test_a_rehearsal_of_an_encrypted_backup_speaks_of_its_encryption(make_feed, tmp_path):

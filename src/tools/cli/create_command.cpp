@@ -107,6 +107,7 @@ struct Create {
   [[nodiscard]] store::ChannelStores initial_store(const broadcast::AirSettings& air,
                                                    loads::LoadState& loads) const {
     const Market market = market_flags.read(air);
+    market.check_mark(!predecessor.root_file.empty());
     const ProgressBar bar("Building the pages");
     std::future<void> ledger = std::async(std::launch::async, [&] { loads = market.build_loads(); });
     store::ChannelStores store = market.build_store();

@@ -7,6 +7,7 @@
 #include "base/os/file.h"
 #include "base/record/drop_mark.h"
 #include "base/record/schema_json.h"
+#include "base/record/text.h"
 #include "server/store/store_builder.h"
 #include "tools/cli/air_flags.h"
 #include "tools/cli/import_flags.h"
@@ -60,7 +61,33 @@ std::string with_channels(const std::string& schema_json, const std::vector<std:
   return schema.dump();
 }
 
+/// A feed's own schema has a version, and the mark in one of its groups. A draft has no groups.
+bool names_mark_itself(const Schema& schema, const std::string& schema_json) {
+  if (!drop_mark_of(schema)) return false;
+  const nlohmann::ordered_json file = parse_schema_object(schema_json);
+  if (!file.contains("version") || !file.contains("groups")) return true;
+  return std::ranges::none_of(file["groups"], [](const nlohmann::ordered_json& group) {
+    return std::ranges::count(group, nlohmann::ordered_json(kDropMarkName)) > 0;
+  });
+}
+
 }  // namespace
+
+void Market::check_mark(bool is_rebuild) const {
+  const std::string rule = fmt::format(
+      "the field name '{}' is kept for the mark of a dropped key, which loads set and clear. Rename that "
+      "field",
+      kDropMarkName);
+  if (names_mark_itself && !(is_rebuild && is_export))
+    throw InputError(rule + ". If it is another feed's mark, use that feed's schema, from KESTREL.SCHEMA");
+  const FieldIndex mark = drop_mark_of(schema).value();
+  for (std::size_t index = 0; is_export && index < records.size(); ++index) {
+    const Row row = records.row(index);
+    if (const auto* number = std::get_if<std::int64_t>(&row.at(mark));
+        number != nullptr && !day_of_mark(*number))
+      throw InputError(fmt::format("{}: {} has {} there", rule, in_quotes(records.key(index)), *number));
+  }
+}
 
 store::ChannelStores Market::build_store() const {
   return store::build_stores(schema, records.size(), std::bind_front(&importer::RecordSet::key, &records),
@@ -99,6 +126,7 @@ Market MarketFlags::read(const broadcast::AirSettings& air) const {
   }
   if (!channels.empty()) schema_json = with_channels(schema_json, channels);
   Market market{.schema = schema_from_json(schema_json)};
+  market.names_mark_itself = names_mark_itself(market.schema, schema_json);
   settings::check_channel_names(air, market.schema.channels);
   settings::check_room_for_channels(air, market.schema.channels);
   const importer::SavedOptions saved = importer::saved_in(market.schema);

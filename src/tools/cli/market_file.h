@@ -16,7 +16,10 @@ struct Market {
   importer::RecordSet records;
   std::optional<importer::Source> source;  ///< That of the file, if there is one.
   bool is_export = false;                  ///< The file has the column of marks, which only a feed writes.
+  bool names_mark_itself = false;          ///< The schema's file has that field, but no feed printed it.
 
+  /// Throws InputError if a field of the user's own may have been taken for the mark of dropped keys.
+  void check_mark(bool is_rebuild) const;
   [[nodiscard]] store::ChannelStores build_store() const;
   [[nodiscard]] loads::LoadState build_loads() const;
 };

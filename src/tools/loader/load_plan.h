@@ -22,7 +22,8 @@ enum class Objection : std::uint8_t {
   kOtherUnit,
   kRounded,
   kRespelledKey,
-  kNotMarked,  ///< A key to purge is not one that the source has marked.
+  kForeignMark,  ///< The field for marks has a value that the feed did not put there.
+  kNotMarked,    ///< A key to purge is not one that the source has marked.
 };
 
 class LoadRefused : public InputError {

@@ -39,6 +39,25 @@ FieldIndex mark_field(const FeedView& feed) {
   throw InputError("nothing was changed: the feed is about to gain the field for marks. Try again");
 }
 
+/// A feed of 0.5.0 may use the mark's name for a field of its own, whose values no load may replace.
+void check_is_feeds_mark(std::string_view key, const Value& value, const FeedView& feed) {
+  if (!has_value(value)) return;
+  const std::optional<loads::Day> day = day_of_mark(std::get<std::int64_t>(value));
+  const auto has_dropped = [](SeriesId id) {
+    const std::optional<loads::Membership> member = loads::Membership::of(id);
+    return member && member->dropped;
+  };
+  if (day && std::ranges::any_of(feed.listers_of(key), has_dropped)) return;
+  // Another load may have marked it since the ledger was read.
+  if (day == feed.state.today || day == feed.state.today + std::chrono::days(1)) return;
+  throw LoadRefused(
+      Objection::kForeignMark,
+      fmt::format("{} has {} in '{}', which is not the feed's mark of a dropped key and would be "
+                  "lost. Rebuild the feed with another name for that field. If such values may "
+                  "go, clear them or load with --trust-file",
+                  in_quotes(key), std::get<std::int64_t>(value), kDropMarkName));
+}
+
 /// Compares a file's records with the feed's.
 class WritePlanner {
  public:
@@ -48,8 +67,11 @@ class WritePlanner {
   void run(std::span<const std::string_view> keys, const LoadRules& rules) {
     std::vector<FieldIndex> fields = file_.content.fields;
     if (file_.lists()) fields.push_back(mark_field(feed_));
-    feed_.records.read(keys, fields,
-                       [this](std::size_t index, const std::optional<Row>& live) { compare(index, live); });
+    feed_.records.read(keys, fields, [&](std::size_t index, const std::optional<Row>& live) {
+      if (live && file_.lists() && !rules.trusted && feed_.may_roll(keys[index]))
+        check_is_feeds_mark(keys[index], live->back(), feed_);
+      compare(index, live);
+    });
     if (rules.trusted) return;
     // A few rows under a header are no sample of their source.
     const bool is_part = file_.lists() && !rules.replace && file_.source.has_header;
@@ -125,13 +147,14 @@ void plan_claim(ClaimKind kind, const std::string& source, std::string_view key,
 
 /// For keys that a source has, and no longer lists.
 void plan_drops(loads::SourceNumber number, std::span<const std::string_view> keys, const FeedView& feed,
-                LoadPlan& plan) {
+                const LoadRules& rules, LoadPlan& plan) {
   const importer::Source source = feed.source(number);
   const std::optional<FieldIndex> expiry = importer::expiry_field(source, feed.schema);
   std::vector<FieldIndex> fields{mark_field(feed)};
   if (expiry) fields.push_back(*expiry);
   feed.records.read(keys, fields, [&](std::size_t index, const std::optional<Row>& values) {
     if (!values) return;
+    if (!rules.trusted) check_is_feeds_mark(keys[index], values->front(), feed);
     // The grace counts only while the record shows its mark.
     const std::optional<loads::Day> dropped =
         has_value(values->front()) ? feed.membership(keys[index], number).value().dropped : std::nullopt;
@@ -210,7 +233,7 @@ void plan_roll(const SourcedFile& file, std::span<const std::string_view> in_fil
     absent.push_back(key);
     plan.dropped_keys += unmarked;
   }
-  plan_drops(number, absent, feed, plan);
+  plan_drops(number, absent, feed, rules, plan);
   // A retired source has no rolls of its own to end its keys' grace. Those that it left unmarked were
   // beyond the rights of whoever retired it.
   const std::vector<FeedView::Counts> counts = feed.counts();
@@ -218,7 +241,7 @@ void plan_roll(const SourcedFile& file, std::span<const std::string_view> in_fil
     if (!feed.state.sources[other].is_retired || counts[other].marked == 0) continue;
     std::vector<std::string_view> left = marked_keys_of(other, live, feed);
     std::erase_if(left, [&](std::string_view key) { return std::ranges::binary_search(in_file, key); });
-    plan_drops(other, left, feed, plan);
+    plan_drops(other, left, feed, rules, plan);
   }
 }
 
@@ -291,7 +314,7 @@ void guard_drops(const LoadPlan& plan, const LoadRules& rules) {
 LoadPlan plan_retirement(loads::SourceNumber source, const FeedView& feed) {
   LoadPlan plan{.declaration = {"RETIRE", feed.state.sources[source].name}};
   const std::vector<std::string> live = feed.records.keys();
-  plan_drops(source, keys_of(source, live, feed), feed, plan);
+  plan_drops(source, keys_of(source, live, feed), feed, {}, plan);
   return plan;
 }
 

@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "expected_failure.h"
 #include "tools/loader/test_feed.h"
 
 namespace kestrel::loader {
@@ -231,8 +232,24 @@ TEST_F(Roll, ARetirementDropsNothingBeyondItsPublishersRightsThroughAnothersRoll
 
 TEST_F(Roll, NoMarkThatAPublisherWritesDeletesAKey) {
   feed.commit({{"HSET", "B", "dropped_on", "20200101"}, {"HSET", "C", "dropped_on", "20200101"}});
-  roll("A B");
+  feed.load(closes_of("A B"), "main", {.replace = true, .max_delete_percent = 100, .trusted = true});
   EXPECT_EQ(feed.listing(), "A B C*");
+}
+
+TEST_F(Roll, ReplacesNoValueThatAPublisherKeepsInTheMarksField) {
+  for (const char* value : {"7", "20200101"}) {
+    feed.commit({{"HSET", "C", "dropped_on", value}});
+    EXPECT_EQ(objection_to([&] { roll("A B C"); }), Objection::kForeignMark);
+    EXPECT_EQ(objection_to([&] { roll("A B"); }), Objection::kForeignMark);
+    EXPECT_EQ(objection_to([&] { plan_retirement(0, feed.view()); }), Objection::kForeignMark);
+    EXPECT_EQ(feed.get("C", "dropped_on"), value);
+  }
+}
+
+TEST_F(Roll, NorOneThatIsTodaysDate) {
+  feed.commit({{"HSET", "C", "dropped_on", "20250225"}});
+  roll("A B C");
+  expect_failure("cleared", [&] { EXPECT_EQ(feed.get("C", "dropped_on"), "20250225") << "it is cleared"; });
 }
 
 TEST_F(Roll, IsRefusedIfItDropsTooMuchThoughOthersListTheKeys) {
