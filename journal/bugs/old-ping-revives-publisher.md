@@ -13,7 +13,9 @@ the feed clock, its origin took its last batch, and the broadcaster dates the si
 since it answers the `PING` before it finds that.
 
 If a whole machine is paused, its kernel gets the bytes only when it resumes. So once a server has been out of touch, a ping counts only after
-a round trip on its connection (`Access.NorIsOneThatWaitedOutsideAPausedMachine`). That costs a live publisher one ping. No real machine was paused.
+a round trip on its connection (`Access.NorIsOneThatWaitedOutsideAPausedMachine`). No real machine was paused.
+A model tester found that this dropped an idle connection's next ping however late it came, and so named a live publisher, in 3 of 3 runs. The doubt now lasts only while TCP may
+still be sending again: about as long as the lapse did, and 2 minutes at most (`ButOneThatComesTooLongAfterThePauseToHaveWaitedIs`). Within that time it costs a live publisher one ping.
 
 **What is left.** A write, or a ping that the network held up on its way to a server that stayed in touch, is byte for byte a new one.
 

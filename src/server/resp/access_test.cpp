@@ -118,6 +118,15 @@ TEST_F(Access, NorIsOneThatWaitedOutsideAPausedMachine) {
   EXPECT_EQ(feed.pings.size(), 1);
 }
 
+TEST_F(Access, ButOneThatComesTooLongAfterThePauseToHaveWaitedIs) {
+  say("AUTH one\n");
+  feed.lapsed_at = Instant(std::chrono::seconds(60));
+  const Instant sent = feed.stragglers_until() + std::chrono::seconds(1);
+  session.receive("PING ALIVE\n", {.last = sent, .received = sent});
+  session.advance();
+  EXPECT_EQ(feed.pings.size(), 1);
+}
+
 TEST_F(Access, APingAliveInABatchSharesItsFate) {
   say("AUTH one\nMULTI\nPING ALIVE\nHSET US:a bid bad\nEXEC\nMULTI\nPING ALIVE\nDISCARD\n");
   session.receive("MULTI\nPING ALIVE\nKESTREL.BATCH run 1\nEXEC\n");

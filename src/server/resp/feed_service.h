@@ -39,6 +39,8 @@ class FeedService {
   [[nodiscard]] virtual std::uint64_t lapses() const = 0;
   /// When it last found that.
   [[nodiscard]] virtual Instant last_lapse() const = 0;
+  /// Until when input that was sent meanwhile may still arrive.
+  [[nodiscard]] virtual Instant stragglers_until() const = 0;
   [[nodiscard]] virtual publishers::Pace pace() const = 0;
   virtual std::unique_ptr<PublishStream> open_stream(ClosedTest closed) = 0;
   /// Calls `reader` once, from any thread, with a store that holds every batch acknowledged before this

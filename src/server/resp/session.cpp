@@ -210,9 +210,10 @@ void Session::run(Words words) {
   if (board_train(spec, words)) return;
   send_train();
   // Client libraries send a bare PING by themselves, whatever has become of the publisher's source. What was
-  // sent to a paused machine arrives long after, so it takes a round trip since then.
+  // sent to a paused machine arrives long after, so for that long it takes a round trip since the pause.
   if (spec.verb == Verb::kPing && words.size() == 2 && is_named(words[1], "alive") &&
-      arrival_.open_until >= shared_.feed.last_lapse()) {
+      (arrival_.open_until >= shared_.feed.last_lapse() ||
+       arrival_.received > shared_.feed.stragglers_until())) {
     if (transaction_) {
       transaction_->work.batch.alive = true;
     } else {

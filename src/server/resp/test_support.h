@@ -22,6 +22,7 @@ class ManualFeed : public FeedService {
   [[nodiscard]] std::uint64_t air_bits_per_second() const override { return 1'000'000; }
   [[nodiscard]] std::uint64_t lapses() const override { return lapse_count; }
   [[nodiscard]] Instant last_lapse() const override { return lapsed_at; }
+  [[nodiscard]] Instant stragglers_until() const override { return lapsed_at + std::chrono::seconds(3); }
   [[nodiscard]] publishers::Pace pace() const override { return recent_pace; }
   std::unique_ptr<PublishStream> open_stream(ClosedTest /*closed*/) override {
     return std::make_unique<Stream>(*this);
