@@ -172,6 +172,24 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Open, wholly or in part
 
+- [Watches and `keep` wait for the air across channels](bugs/channels-hold-records-alone.md)
+- [A forked child keeps its parent's terminal, or hangs on its watch](bugs/forked-child-keeps-the-terminal.md)
+- [An idle program waits for a daemon that is long gone](bugs/idle-program-waits-for-the-daemon.md)
+- [`inspect` leaves out a channel that was added](bugs/inspect-misses-an-added-channel.md)
+- [A stream ignores `interval_ms` while another channel is stale](bugs/interval-beside-a-stale-channel.md)
+- [Seats' keys take longer than the manual says](bugs/keys-later-than-the-manual.md)
+- [Large valuations and watches take the daemon's memory](bugs/large-requests-fill-the-daemon.md)
+- [A market of one page announces too short a cycle](bugs/one-page-shortens-the-cycle.md)
+- [Another channel's gap aborts a pin by time](bugs/other-channel-aborts-a-pin.md)
+- [Another feed's encrypted air is called `not_entitled`](bugs/other-encrypted-feed-misnamed.md)
+- [A server whose name resolves to loopback listens only there](bugs/own-name-on-loopback.md)
+- [A program takes the daemon's deleted state folder](bugs/program-takes-a-deleted-folder.md)
+- [A server that cannot reach the broadcaster stays ready](bugs/ready-without-the-broadcaster.md)
+- [One slow link stops the feed](bugs/slow-link-stops-the-log.md)
+- [A split stands still while another channel fills the link](bugs/split-starves-on-a-full-link.md)
+- [`status` fails while a witness or sites are being added](bugs/status-fails-in-a-rolling-change.md)
+- [A first read of a tiny channel takes several cycles](bugs/tiny-channel-takes-cycles.md)
+- [A conversion to pence gives two totals](bugs/two-totals-of-pence.md)
 - [Writes are acknowledged before a failure is known, or beside a failed relay](bugs/acknowledged-before-a-failure-is-known.md)
 - [Writes were acknowledged by a minority of the servers, or by one site](bugs/acknowledged-by-too-few.md)
 - [At a distant site, commands say that no server is broadcasting](bugs/commands-fail-at-distant-site.md)
@@ -282,6 +300,14 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Mended
 
+- [Stray quotes passed for an address, and an address for stray quotes](bugs/addresses-and-stray-quotes.md)
+- [A file that gained or lost a column filled the wrong field](bugs/changed-file-filled-another-field.md)
+- [A correction cleared a true zero](bugs/correction-took-another-sources-mark.md)
+- [Two lots of one symbol hid a split](bugs/lots-supplied-their-rate.md)
+- [A spread at -1.00 was valued at its close](bugs/minus-one-was-no-price.md)
+- [A rule for securities shrank or dropped cash](bugs/rules-for-securities-hit-cash.md)
+- [Cash that was split or cut was counted](bugs/split-cash.md)
+- [A quantity of 1.500 was 1.5 beside a cost of 3.400.000](bugs/thousands-points-in-an-unread-column.md)
 - [The air is not encrypted](bugs/034-air-is-not-encrypted.md)
 - [A new snapshot, and a large watch, went back in an attached program](bugs/attached-answers-go-back.md)
 - [Making room in a channel let an old write undo a later one](bugs/batches-reordered-after-judgement.md)

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/record/basics.h"
+#include "expected_failure.h"
 #include "terminal/valuation/reader.h"
 
 namespace kestrel::valuation {
@@ -54,6 +55,14 @@ TEST_F(Valuing, TakesNoMinorUnitForItsCurrency) {
       value("A,2\n", {in_cents, quote("USd/USD", Decimal{1, 2}, {}, "USD", 1)}, "USD");
   EXPECT_THAT(totals(converted), ElementsAre("10 USD"));
   EXPECT_EQ(value("Symbol,Qty,Currency\nA,2,USD\n", {in_cents}).unvalued, 1);
+}
+
+TEST_F(Valuing, ConvertsBothSpellingsOfPenceToOneTotal) {
+  const Decimal price{500, 0};
+  const Valuation converted =
+      value("A,1\nB,1\n", {quote("A", price, {}, "GBp", 1), quote("B", price, {}, "GBX", 1)}, "GBX");
+  ASSERT_EQ(converted.unvalued, 0);
+  expect_failure("two totals", [&] { EXPECT_NE(converted.totals.size(), 2) << "there are two totals"; });
 }
 
 TEST_F(Valuing, FallsBackPastMissingPricesAndMarkers) {
