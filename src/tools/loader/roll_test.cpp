@@ -55,6 +55,17 @@ TEST_F(Roll, DeletesAKeyOnlyWhenItsGraceEnds) {
   EXPECT_EQ(feed.listing(), "A B");
 }
 
+TEST_F(Roll, SparesAnAbsentKeyThatAStreamWritesEveryDay) {
+  for (int day = 0; day < 30; ++day) {
+    roll("A B");
+    feed.pass_days(1);
+    feed.commit({{"HSET", "C", "bid", std::to_string(day)}});
+  }
+  ASSERT_EQ(feed.get("C", "bid"), "29");
+  roll("A B");
+  expect_failure("is deleted", [&] { EXPECT_TRUE(feed.has("C")) << "the stream's price is deleted"; });
+}
+
 TEST_F(Roll, BeginsTheGraceAgainAfterAKeyHasComeBack) {
   roll("A B");
   feed.pass_days(40);
