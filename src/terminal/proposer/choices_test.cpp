@@ -212,6 +212,59 @@ TEST(Evidence, LotsOfOneSymbolSupplyNoRate) {
   EXPECT_EQ(desk.value(head + "AAA,10,360 / AAA,5,180"), "partial 50 EUR");
 }
 
+TEST(RowChoices, ATitleThatEndsAnEmptySectionIsAQuestion) {
+  Desk desk;
+  ASSERT_EQ(desk.confirm("Symbol,Qty / Short / BBB,1 / Long / AAA,10",
+                         {{"line 2", "minus below"}, {"line 4", "skip"}}),
+            "80 USD");
+  const std::string covered = "Symbol,Qty / Short / Long / AAA,10";
+  EXPECT_EQ(desk.confirm(covered), "'line 3' is still open");
+  EXPECT_EQ(Desk(desk).confirm(covered, {{"line 3", "minus below"}}), "-100 USD");
+  EXPECT_EQ(desk.confirm(covered, {{"line 3", "skip"}}), "100 USD");
+}
+
+TEST(RowChoices, DollarsPassToNoOtherCountry) {
+  Desk desk;
+  const std::string head = "Symbol,Qty,Value / ";
+  ASSERT_EQ(desk.confirm(head + "AAA,10,$100 / Cash,,$500"), "600 USD");
+  EXPECT_EQ(desk.value(head + "BBB,10,$200 / Cash,,$500"), "700 USD");
+  for (const char* rows : {"BHP,10,$400 / Cash,,$500", "AAA,10,$100 / Cash,,HK$500"})
+    EXPECT_THAT(desk.value(head + rows), StartsWith("unconfirmed")) << rows;
+}
+
+TEST(RowChoices, TwoFactorsConflict) {
+  EXPECT_EQ(
+      Desk().confirm("Symbol,Qty,Type / AAA,10,Stock / AAA240621C10,2,Option", {{"Type", "listed"},
+                                                                                {"Type:Stock", "count"},
+                                                                                {"Type:Option", "times 100"},
+                                                                                {"line 3", "times 100"}}),
+      "partial 100 USD");
+}
+
+TEST(Evidence, ABondOfAnyFaceIsAskedAbout) {
+  Desk desk;
+  desk.value("ISIN,Name,Quantity,Price / DE0001102580,Bund 2% 2032,500,92");
+  EXPECT_THAT(desk.open(), ElementsAre("line 2"));
+  const std::string total = desk.value("ISIN,Quantity,Price / DE0001102580,500,92");
+  expect_failure("with no name", [&] { EXPECT_NE(total, "46000 EUR") << "it is a share with no name"; });
+}
+
+TEST(Evidence, AStatementNeedsItsTotal) {
+  const std::string layout = "interactive-brokers-statement";
+  const std::string row = "Open Positions,Data,Summary,Stocks,USD,AAA,-,10,1,8,80,10,100,20,";
+  EXPECT_EQ(download_total(layout, row), "unconfirmed 100 USD");
+  const std::string total =
+      download_total(layout, row + " / Open Positions,Total,,Stocks,USD,,,,,,80,,900,20,");
+  expect_failure("a row is missing", [&] { EXPECT_NE(total, "100 USD") << "a row is missing"; });
+}
+
+TEST(Evidence, CashOnANarrowLineMayStandBeforeItsColumn) {
+  const std::string rows =
+      "2001,IRA,AAA,A,10,$10,,$100,,,,,,,,Cash / 2001,IRA,Pending Activity,,,,-$30.00,,,,,";
+  EXPECT_EQ(download_total("fidelity", rows), "70 USD");
+  EXPECT_EQ(download_total("fidelity", rows + ",,,,"), "partial 100 USD");
+}
+
 TEST(Evidence, AKeyThatCannotBeReadIsNotRespelled) {
   for (const KeyStatus status : {KeyStatus::kNotEntitled, KeyStatus::kNotHeard}) {
     const Desk desk{.file = {.sheet = read_holdings(csv::whole_text("O:AAA,10\n"))}};

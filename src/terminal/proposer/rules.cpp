@@ -201,7 +201,10 @@ std::string doubt_of_multiplier(const Holding& holding, const Row& row, const Ro
   const bool is_cusip_or_isin =
       digits > 4 && (holding.key.size() == 9 || holding.key.size() == 12) && holding.key.back() <= '9';
   const bool has_bonds_name = is_cusip_or_isin || holding.name.find('%') != std::string::npos;
-  if ((is_near_par && (digits > 1 || std::ranges::any_of(row.cells, is_cost_in_percent))) ||
+  const bool has_coupon = is_cusip_or_isin && quote.price > 20 && quote.price < 160 &&
+                          (holding.name.find('%') != std::string::npos ||
+                           market.name(holding.key).find('%') != std::string::npos);
+  if (has_coupon || (is_near_par && (digits > 1 || std::ranges::any_of(row.cells, is_cost_in_percent))) ||
       (may_be_face && has_bonds_name) || std::ranges::any_of(row.cells, is_price_in_percent))
     return "a bond, priced in percent? The feed gives no multiplier";
   // A few units under a ticker of letters, at its price, are no face value.

@@ -48,7 +48,7 @@ std::string currency_named_in(std::string_view text) {
     const std::string code = currency_code(word);
     if (is_currency(code) && text.find(code) != std::string::npos) return code;
   }
-  for (const std::string_view sign : {"€", "£", "¥", "₹", "$"}) {
+  for (const std::string_view sign : {"€", "£", "¥", "₹", "HK$", "CA$", "C$", "A$", "R$", "$"}) {
     if (text.find(sign) != std::string::npos) return currency_of_mark(sign);
   }
   return {};

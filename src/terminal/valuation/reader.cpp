@@ -25,6 +25,8 @@ struct Verdict {
   std::string currency;
   Amount factor = Amount(Decimal{1, 0});
   bool is_minus = false;
+  bool has_factor = false;
+  bool has_two_factors = false;          ///< They may be one multiplier that was given twice.
   bool has_rule_for_securities = false;  ///< A value has a rule that may not be meant for cash.
 
   [[nodiscard]] bool counts() const { return effect == Effect::kCount || effect == Effect::kMinus; }
@@ -34,6 +36,7 @@ struct Verdict {
   void apply(const Rule& rule) {
     is_minus = is_minus || rule.effect == Effect::kMinus || rule.effect == Effect::kOwed;
     if (rule.effect == Effect::kTimes) {
+      has_factor = true;
       factor *= Amount::parse(rule.argument).value_or(Amount());
     } else if (counts() && rule.effect != Effect::kCount) {
       effect = rule.effect;
@@ -41,9 +44,17 @@ struct Verdict {
     }
   }
 
+  /// A unit, as in 5k, is part of the quantity.
+  void apply_unit(const Rule& rule) {
+    const bool had_factor = has_factor;
+    apply(rule);
+    has_factor = had_factor;
+  }
+
   /// An account that is left out takes its cash with it. A blank or a kind of figure names no account, and a
   /// factor may be one of prices.
   void apply_listed(const Rule& rule, std::string_view value) {
+    has_two_factors = has_two_factors || (rule.effect == Effect::kTimes && has_factor);
     apply(rule);
     has_rule_for_securities = has_rule_for_securities || rule.effect == Effect::kTimes;
     if (rule.effect != Effect::kSkip || !is_cash() || value == kBlank || is_blank(value)) return;
@@ -211,7 +222,7 @@ class Reader {
       if (column.role != Role::kListed && !column.counts()) continue;
       const auto [key, rule] = listing_of(column, row().cell(number), use.quantity, reading_.decimal_mark);
       if (key.empty()) continue;
-      if (rule != nullptr && column.counts()) verdict.apply(*rule);
+      if (rule != nullptr && column.counts()) verdict.apply_unit(*rule);
       if (rule != nullptr && !column.counts()) verdict.apply_listed(*rule, key);
       const bool is_other_date =
           key == kOneDate && use.identity &&
@@ -242,9 +253,9 @@ class Reader {
     use.is_in_section = section_ != Effect::kCount;
     if (section_ == Effect::kSkip && use.identity) verdict.effect = Effect::kSkip;
     if (use.identity && verdict.counts()) verdict.apply({section_});
-    const bool is_contradicted = rule != nullptr && use.has_own_rule && verdict.contradicts(*rule);
+    const bool is_contradicted = (rule != nullptr && use.has_own_rule && verdict.contradicts(*rule)) ||
+                                 (verdict.counts() && verdict.has_two_factors);
     if (is_contradicted) verdict.effect = Effect::kUnclear;
-    section_has_rows_ = section_has_rows_ || use.identity;
     if (verdict.counts() && !use.identity) {
       if (rule == nullptr) tell(News::Kind::kLine, in_quotes(csv::line_text(row().cells)) + " is new");
       verdict.effect = Effect::kUnclear;
@@ -262,11 +273,10 @@ class Reader {
   /// Says whether the row is one.
   bool take_title(Effect effect) {
     const bool opens_section = effect == Effect::kMinusBelow || effect == Effect::kSkipBelow;
-    if (opens_section || (effect == Effect::kSkip && section_has_rows_ && !has_number(row()))) {
+    if (opens_section || (effect == Effect::kSkip && !has_number(row()))) {
       section_ = effect == Effect::kMinusBelow ? Effect::kMinus
                  : opens_section               ? Effect::kSkip
                                                : Effect::kCount;
-      section_has_rows_ = false;
     }
     return opens_section;
   }
@@ -289,6 +299,16 @@ class Reader {
       only = found->amount;
     }
     return only;
+  }
+
+  /// A line with fewer cells than its table may have its sum of money just before its empty value.
+  [[nodiscard]] std::optional<Amount> shifted_value() const {
+    const std::size_t column = table_->find(Role::kValue).value_or(0);
+    if (column != row().cells.size() || row().width <= column || row().width >= table_->columns.size())
+      return {};
+    const std::optional<Figure> found = figure_in(row().cells.back(), reading_.decimal_mark);
+    if (!found || currency_of_mark(found->unit).empty()) return {};
+    return found->amount;
   }
 
   void read_figures(RowReading& use) const {
@@ -351,6 +371,7 @@ class Reader {
     const bool is_labelled =
         row().width == 2 && table_->columns.size() > 2 && !any_number_in(row().cells.front());
     if (!amount) amount = only_number(is_labelled);
+    if (!amount) amount = shifted_value();
     if (!amount) holding.doubt = "the amount of cash is unclear";
     if (amount && !use.value) use.value = amount->approximate();
     return amount;
@@ -413,7 +434,6 @@ class Reader {
   std::size_t index_ = 0;
   const Table* table_ = &kNoTable;
   Effect section_ = Effect::kCount;
-  bool section_has_rows_ = false;
   std::unordered_map<std::string, std::int64_t> likes_;
   std::unordered_map<std::string, const Row*> first_days_;
   std::unordered_set<std::string> held_;
