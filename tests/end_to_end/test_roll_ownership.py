@@ -5,8 +5,14 @@ import redis
 
 from harness import kestrel
 from publisher_rig import client, publisher
+from test_known_faults import known_fault
 
 SCHEMA = {"key": "symbol", "fields": [{"name": "symbol", "type": "text"}, {"name": "note", "type": "text"}]}
+PRINTED = SCHEMA | {
+    "version": 1,
+    "fields": [*SCHEMA["fields"], {"name": "dropped_on", "type": "int"}],
+    "groups": [["note", "dropped_on"]],
+}
 
 
 def roll(feed, tmp_path, *options):
@@ -26,10 +32,22 @@ def test_keys_under_another_publishers_prefix_stay(make_feed, tmp_path):
 
 
 def test_the_unmarked_keys_of_an_export_stay_and_a_deleted_one_needs_room_for_its_mark(make_feed, tmp_path):
-    schema = SCHEMA | {"fields": [*SCHEMA["fields"], {"name": "dropped_on", "type": "int"}]}
-    schema |= {"version": 1, "groups": [["note", "dropped_on"]]}  # As a feed prints it.
-    feed = make_feed(schema=schema, records="symbol,note,dropped_on\nEQ:A,x,\nEQ:B,x,20250225\nFX:A,x,\n")
+    feed = make_feed(schema=PRINTED, records="symbol,note,dropped_on\nEQ:A,x,\nEQ:B,x,20250225\nFX:A,x,\n")
     roll(feed, tmp_path)
     with pytest.raises(redis.ResponseError, match="no room for its mark"):
         feed.redis().hset("EQ:B", "note", "n" * 16_380)
     assert list(feed.redis().scan_iter()) == ["EQ:A", "FX:A"]
+
+
+@pytest.mark.parametrize(
+    "adopts", [True, pytest.param(False, marks=known_fault("an export does not say whose each key is"))]
+)
+def test_a_key_that_is_delisted_just_after_an_export_is_marked(make_feed, tmp_path, adopts):
+    feed = make_feed(schema=PRINTED, records="symbol,note,dropped_on\nEQ:A,x,\nEQ:B,x,\n")
+    roll(feed, tmp_path)
+    if adopts:
+        config = feed.servers[0].config
+        kestrel("source", "apply", tmp_path / "main.toml", "--adopt", "unlisted", "--config", config)
+        roll(feed, tmp_path)
+    if (record := feed.redis().hgetall("EQ:B")) and "dropped_on" not in record:
+        pytest.fail("it is listed with no mark")

@@ -145,7 +145,9 @@ Market MarketFlags::read(const broadcast::AirSettings& air) const {
     market.is_export =
         std::ranges::count(market.source->columns, kDropMarkName, &importer::SourceColumn::field) > 0;
     if (market.is_export)
-      print_notes({"The file is an export of a feed, so no source lists its keys until it loads them"});
+      print_notes(
+          {"The file is an export of a feed, so no source lists its keys until it loads them. If they are "
+           "all one source's, apply that with --adopt unlisted, so that its rolls drop them"});
     market.records = std::move(read.records);
     const std::string import = market.schema.import;
     market.schema = importer::schema_for_records(schema_json, market.records, air.terminal_cache_bytes);

@@ -217,7 +217,7 @@ void plan_roll(const SourcedFile& file, std::span<const std::string_view> in_fil
     plan.source_keys += unmarked;
     if (std::ranges::binary_search(in_file, key) || std::ranges::binary_search(file.content.deletes, key))
       continue;
-    if (unmarked > 0 && !rules.trusted && foreign.has(key) && feed.listers_of(key).size() == 1) {
+    if (unmarked > 0 && foreign.has(key) && feed.listers_of(key).size() == 1) {
       --plan.source_keys;
       plan.summary.kept.add(key);
       continue;

@@ -9,7 +9,7 @@ namespace kestrel::loader {
 struct LoadRules {
   bool replace = false;  ///< The file is whole, so its source drops the keys that it lacks.
   double max_delete_percent = 20;
-  bool trusted = false;  ///< Its values are not held against the feed's, and it speaks for every prefix.
+  bool trusted = false;  ///< Its values are not held against the feed's.
 };
 
 /// A file as its source reads it.

@@ -217,7 +217,17 @@ TEST_F(Roll, KeepsTheKeysUnderAnotherPublishersPrefixThatItsFileDoesNotUse) {
   feed.others_prefixes = {"EQ:", "FX:"};
   EXPECT_EQ(roll("EQ:A").kept.count, 1);
   EXPECT_EQ(feed.listing(), "A* B* C* EQ:A EQ:B* FX:A");
-  EXPECT_EQ(feed.load(closes_of("EQ:A"), "main", {true, 100, true}).marked.count, 1);
+  EXPECT_EQ(feed.load(closes_of("EQ:A"), "main", {true, 100, true}).kept.count, 1);
+  EXPECT_EQ(feed.listing(), "A* B* C* EQ:A EQ:B* FX:A");
+}
+
+TEST_F(Roll, StillKeepsThemOnceThatPublisherIsGone) {
+  roll("A B C FX:A");
+  feed.others_prefixes = {"FX:"};
+  ASSERT_EQ(roll("A B C").kept.count, 1);
+  feed.others_prefixes.clear();
+  roll("A B C");
+  expect_failure("dropped", [&] { EXPECT_EQ(feed.listing(), "A B C FX:A") << "it is dropped"; });
 }
 
 TEST_F(Roll, ASourceIsItsPublishersUnderAnyNameAndNotANamesakes) {
