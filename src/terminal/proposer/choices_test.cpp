@@ -265,6 +265,20 @@ TEST(Evidence, CashOnANarrowLineMayStandBeforeItsColumn) {
   EXPECT_EQ(download_total("fidelity", rows + ",,,,"), "partial 100 USD");
 }
 
+TEST(Evidence, CashThatReadsTwoWaysIsAQuestion) {
+  Desk desk;
+  const std::string head = "Symbol\tQty\tValue / EEE\t1\t5 / Cash EUR\t\t";
+  ASSERT_EQ(desk.confirm(head + "500"), "505 EUR");
+  EXPECT_THAT(desk.value(head + "12.500"), StartsWith("unconfirmed"));
+}
+
+TEST(Evidence, TwoCurrenciesBearOutAnUnnamedBase) {
+  Desk desk;
+  const std::string head = "Symbol,Qty,Price,Value (base) / AAA,10,10,8500 / ";
+  EXPECT_EQ(desk.confirm(head + "EEE,10,5,4600", {{"Value (base)", "converted value"}}), "100 USD; 50 EUR");
+  EXPECT_THAT(desk.value(head + "EEE,10,5,18400"), StartsWith("partial"));
+}
+
 TEST(Evidence, AKeyThatCannotBeReadIsNotRespelled) {
   for (const KeyStatus status : {KeyStatus::kNotEntitled, KeyStatus::kNotHeard}) {
     const Desk desk{.file = {.sheet = read_holdings(csv::whole_text("O:AAA,10\n"))}};

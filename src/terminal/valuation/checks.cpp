@@ -213,8 +213,16 @@ class Checker {
       if (target.empty() && is_within(others[others.size() / 2], 1.03)) target = currency;
     }
     const double worth = rate / rough_rate(line.price_currency(), target);
-    const bool is_rate = may_be_rate(rate, line.price_currency(), target) &&
-                         (rates.size() > 1 || is_within(worth, kMostApartAlone));
+    // Where nothing names the target, lines in two currencies bear each other out.
+    const auto agrees = [&](const auto& other) {
+      const auto& [currency, others] = other;
+      return target.empty() && currency != line.price_currency() &&
+             is_within(rate / others[others.size() / 2] / rough_rate(line.price_currency(), currency),
+                       kMostApartAlone);
+    };
+    const bool is_rate =
+        may_be_rate(rate, line.price_currency(), target) &&
+        (rates.size() > 1 || is_within(worth, kMostApartAlone) || std::ranges::any_of(rates_, agrees));
     if (is_rate) misfit /= rate;
     line.use.shows_multiplier = !is_rate || is_within(worth, kMostApart);
   }

@@ -6,6 +6,18 @@
 #include "terminal/valuation/cells.h"
 
 namespace kestrel::valuation {
+namespace {
+
+/// A line with no quantity may be cash, whose amount is its value or follows its label.
+bool may_be_amount(const Row& row, const Table& table, std::size_t column) {
+  const Role role = table.columns[column].role;
+  const bool is_value =
+      role == Role::kValue || role == Role::kConvertedValue || (row.width == 2 && column == 1);
+  return table.columns[column].counts() ||
+         (is_value && row.cell(table.find(Role::kQuantity)).find_first_of("123456789") == std::string::npos);
+}
+
+}  // namespace
 
 std::vector<Place> places_in(const Sheet& sheet, const Layout& layout) {
   const auto index_of = [&](const auto& is_wanted) -> std::optional<std::size_t> {
@@ -32,14 +44,17 @@ DecimalMark decimal_mark_in(const Sheet& sheet, const Layout& layout, const std:
   bool has_decimal_comma = false;
   for (std::size_t index = 0; index < places.size(); ++index) {
     if (!places[index].table || places[index].is_header) continue;
-    const std::vector<Column>& columns = layout.tables[*places[index].table].columns;
+    const Table& table = layout.tables[*places[index].table];
+    const std::vector<Column>& columns = table.columns;
     for (std::size_t column = 0; column < columns.size(); ++column) {
       const Role role = columns[column].role;
       const std::string_view cell = sheet.rows[index].cell(column);
       const bool has_figures =
           columns[column].counts() || (role >= Role::kPrice && role <= Role::kConvertedValue);
+      const bool is_amount = may_be_amount(sheet.rows[index], table, column);
       // An unread cell tells only against the decimal point, by a comma or by several points.
-      if (cell.find(',') == std::string::npos && std::ranges::count(cell, '.') < (has_figures ? 1 : 2))
+      if (cell.find(',') == std::string::npos &&
+          std::ranges::count(cell, '.') < (has_figures || is_amount ? 1 : 2))
         continue;
       const std::optional<Figure> by_point = figure_in(cell, '.');
       const std::optional<Figure> by_comma = figure_in(cell, ',');
@@ -47,8 +62,7 @@ DecimalMark decimal_mark_in(const Sheet& sheet, const Layout& layout, const std:
       if (has_figures && by_point.has_value() != by_comma.has_value()) ++(by_point ? points : commas);
       std::optional<std::size_t>& first =
           sheet.separator == ',' && cell.find(',') == std::string::npos ? plain : unclear;
-      if (by_point && by_comma && by_point->amount != by_comma->amount && columns[column].counts() && !first)
-        first = index;
+      if (by_point && by_comma && by_point->amount != by_comma->amount && is_amount && !first) first = index;
     }
   }
   if ((points > 0) != (commas > 0)) return {points > 0 ? '.' : ',', true};
