@@ -7,7 +7,7 @@ quarters of each round, counted from when each was first asked, so they still pr
 
 **Fix.** It leaves room at the quick pace, with no rest, for as long as any server's heartbeat says that it is asked.
 
-**What failed on the way.** Leaving room while any heartbeat said so, but with the broadcaster's own rests, left five of the six seeds failing. All six pass now.
+**What failed on the way.** Leaving room while any heartbeat said so, but with the broadcaster's own rests, left five of the six seeds failing. All six pass now, though any change to the air also changes what a seed meets.
 
 **Cost,** by calculation. While a doubt about the uplink lasts beyond the first round, four times as much air is left free for probes: up to 0.8% of 40 Mbit/s, and a tenth of a link below 3 Mbit/s with five servers.
 

@@ -3,8 +3,25 @@
 from __future__ import annotations
 
 import time
+from collections.abc import Callable
+from typing import Optional
 
-from kestrel.values import Stamp, Unavailable
+from kestrel.values import Stamp, Unavailable, Update
+
+
+def _renew_age(stamp: Stamp) -> None:
+    object.__setattr__(stamp, "age", stamp._basis.checked_age())
+
+
+def checked_update(update: Optional[Update], start_over: Callable[[], None]) -> Optional[Update]:
+    """The cause takes the place of an answer that has lapsed, so that the one before does not look live."""
+    try:
+        if update is not None and update.answer is not None:
+            _renew_age(update.answer.stamp)
+    except Unavailable as lapse:
+        start_over()
+        return Update(lapse.progress, None)
+    return update
 
 
 class LastCheck:
@@ -21,7 +38,7 @@ class LastCheck:
     def passes(self, stamp: Stamp) -> bool:
         """Brings the age up to date. Past the deadline it allows one more try, and then raises."""
         try:
-            object.__setattr__(stamp, "age", stamp._basis.checked_age())
+            _renew_age(stamp)
         except Unavailable:
             if self._was_late:
                 raise

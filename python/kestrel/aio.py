@@ -16,7 +16,7 @@ from operator import attrgetter
 from typing import Any, Optional, Union
 
 from kestrel import terminal
-from kestrel._last_check import LastCheck
+from kestrel._last_check import LastCheck, checked_update
 from kestrel._native import Canceller, Handle, Wait
 from kestrel.terminal import Keys, Names, Result
 from kestrel.values import Answer, Cancelled, Field, Stamp, Status, Update, Valuation
@@ -131,14 +131,6 @@ class Watch:
 
     async def next(self, *, timeout: float = terminal.DEFAULT_TIMEOUT) -> Optional[Update]:
         """For one task at a time. After a call that was cancelled, the next update is whole."""
-        check = LastCheck(timeout)
-        while (update := await self._take(check.time_left)) is not None and terminal._has_lapsed(update):
-            self.blocking.start_over()
-            if not check.time_left > 0:
-                return None
-        return update
-
-    async def _take(self, timeout: float) -> Optional[Update]:
         if self._coming is not None:  # A cancelled call may still take an update, which nobody gets.
             await asyncio.wait([self._coming])
             self.blocking.start_over()
@@ -150,7 +142,7 @@ class Watch:
         finally:
             canceller.cancel()
         self._coming = None
-        return update
+        return checked_update(update, self.blocking.start_over)
 
     def close(self) -> None:
         self._closed = True

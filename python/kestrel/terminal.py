@@ -10,7 +10,7 @@ from datetime import datetime, timedelta, timezone
 from typing import Any, Literal, Optional, TypeVar, Union, get_args
 
 from kestrel import _native
-from kestrel._last_check import LastCheck
+from kestrel._last_check import LastCheck, checked_update
 from kestrel._native import Canceller, Handle, Wait
 from kestrel.values import Answer, Cancelled, Field, Progress, Stamp, Status, Update, Valuation
 
@@ -68,10 +68,6 @@ def _checked(
     while not check.passes((result := ask(wait)).stamp):
         continue
     return result
-
-
-def _has_lapsed(update: Update) -> bool:
-    return update.answer is not None and not LastCheck(math.inf).passes(update.answer.stamp)
 
 
 class Transaction:
@@ -234,11 +230,8 @@ class Watch:
             native = self._open()
             try:
                 update = native.next(Wait(min(left, _GLANCE), cancel, None))
-                if update is not None and _has_lapsed(update):
-                    native.start_over()
-                    update = None
                 if update is not None or not left > _GLANCE:
-                    return update
+                    return checked_update(update, native.start_over)
             except BaseException:  # A signal's handler runs once an update has been taken.
                 native.start_over()
                 raise

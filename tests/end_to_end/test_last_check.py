@@ -109,6 +109,28 @@ def test_asyncio_gives_no_answer_that_met_a_gap_while_the_loop_was_held(desk, mo
     assert dark.is_set()
 
 
+def test_a_watch_says_that_an_update_has_lapsed_though_the_gap_has_closed(desk, monkeypatch):
+    file, _, dark = desk
+
+    async def run():
+        async with kestrel.aio.Terminal(file, sharing="attached") as terminal:
+            watch, on_thread = await terminal.watch([OPTION]), kestrel.aio._on_thread
+            await watch.read()
+
+            async def held_through_a_gap(*arguments, **options):
+                update = await on_thread(*arguments, **options)
+                darken(terminal.blocking, dark)
+                dark.clear()
+                terminal.blocking.read([OPTION])
+                return update
+
+            with monkeypatch.context() as patch:
+                patch.setattr(kestrel.aio, "_on_thread", held_through_a_gap)
+                return await watch.next(timeout=5)
+
+    assert asyncio.run(run()).progress.state == "stale"
+
+
 def test_an_awaited_answer_is_as_old_as_it_says(desk):
     async def run():
         async with kestrel.aio.Terminal(desk[0], sharing="attached") as terminal:

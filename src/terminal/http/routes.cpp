@@ -189,9 +189,10 @@ void Routes::watch(ReadCall call, Client& client) {
     if (!update) return {};
     if (!update->answer) return Reply{forms::to_json(update->progress)};
     Reply reply = reply_with(*update->answer, call.timing, client, update->changes_only);
-    if (!runtime::lapse_of(update->answer->stamp)) return reply;
+    const std::optional<Progress> lapse = runtime::lapse_of(update->answer->stamp);
+    if (!lapse) return reply;
     watch.start_over();
-    return {};
+    return Reply{forms::to_json(*lapse)};
   });
 }
 
@@ -235,9 +236,10 @@ void Routes::watch_value(ValueCall call, Client& client) {
     const auto last = std::exchange(reviewed, update->valuation ? update->valuation->portfolio : nullptr);
     if (!update->valuation) return Reply{forms::to_json(update->progress)};
     Reply reply = valuation_reply(*update->valuation, call.timing, client, reviewed != last);
-    if (valuer.still_stands(*update->valuation)) return reply;
+    const std::optional<Progress> lapse = valuer.lapse_of(*update->valuation);
+    if (!lapse) return reply;
     reviewed = nullptr;
-    return {};
+    return Reply{forms::to_json(*lapse)};
   });
 }
 

@@ -116,9 +116,10 @@ std::optional<ValuationUpdate> Valuer::next(const Wait& wait) {
     while (std::optional<WatchUpdate> update = under_current_rules(wait, read)) {
       if (!update->answer) return ValuationUpdate{update->progress};
       if (!has_own_rules(*update->answer)) continue;
-      if (std::optional<Valuation> valuation = complete(*update->answer);
-          valuation && still_stands(*valuation))
+      if (std::optional<Valuation> valuation = complete(*update->answer)) {
+        if (std::optional<Progress> lapse = lapse_of(*valuation)) return ValuationUpdate{std::move(*lapse)};
         return ValuationUpdate{update->progress, std::move(valuation)};
+      }
       if (Wait::Clock::now() > wait.deadline) break;  // So that a stream can show that it is alive.
     }
   } catch (const Unavailable& unavailable) {
@@ -127,10 +128,10 @@ std::optional<ValuationUpdate> Valuer::next(const Wait& wait) {
   return {};
 }
 
-bool Valuer::still_stands(const Valuation& valuation) {
-  const bool stands = !runtime::lapse_of(valuation.stamp);
-  if (!stands) prices_.value().start_over();
-  return stands;
+std::optional<Progress> Valuer::lapse_of(const Valuation& valuation) {
+  std::optional<Progress> lapse = runtime::lapse_of(valuation.stamp);
+  if (lapse) prices_.value().start_over();
+  return lapse;
 }
 
 bool Valuer::follow_rules(const Wait& wait) { return take_rules(terminal_.feed(wait)); }

@@ -39,8 +39,8 @@ class Valuer {
   Valuation confirm(std::string_view code, const std::filesystem::path& folder, const Wait& wait);
   /// As Watch::next. Numbers never wait for names.
   std::optional<ValuationUpdate> next(const Wait& wait);
-  /// For an update that has been worked on. If it may no longer leave, the next one takes its place.
-  bool still_stands(const Valuation& valuation);
+  /// Why an update that has been worked on may no longer leave. Its reader must get that in its place.
+  std::optional<Progress> lapse_of(const Valuation& valuation);
 
  private:
   /// Starts over if the feed's rules or fields are not those in use, and says whether it did.
