@@ -172,6 +172,9 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Open, wholly or in part
 
+- [A bond with a face of 500 was valued a hundredfold](bugs/bond-of-an-odd-face.md)
+- [A statement of Interactive Brokers needed no total](bugs/statement-without-its-total.md)
+- [Values in a base currency left ordinary sheets partial](bugs/values-in-an-unnamed-base.md)
 - [Watches and `keep` wait for the air across channels](bugs/channels-hold-records-alone.md)
 - [A forked child keeps its parent's terminal, or hangs on its watch](bugs/forked-child-keeps-the-terminal.md)
 - [An idle program waits for a daemon that is long gone](bugs/idle-program-waits-for-the-daemon.md)
@@ -300,6 +303,11 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Mended
 
+- [Cash one column before its place could not be counted](bugs/cash-before-its-column.md)
+- [Cash of 12.500 was taken for 12.50](bugs/cash-that-reads-two-ways.md)
+- [Cash in other dollars was counted as USD](bugs/dollars-of-another-country.md)
+- [An empty section of shorts negated the longs below it](bugs/empty-section-of-shorts.md)
+- [An option's multiplier was applied twice](bugs/multiplier-given-twice.md)
 - [Stray quotes passed for an address, and an address for stray quotes](bugs/addresses-and-stray-quotes.md)
 - [A file that gained or lost a column filled the wrong field](bugs/changed-file-filled-another-field.md)
 - [A correction cleared a true zero](bugs/correction-took-another-sources-mark.md)
