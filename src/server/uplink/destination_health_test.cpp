@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "expected_failure.h"
+
 namespace kestrel::uplink {
 namespace {
 
@@ -166,6 +168,23 @@ TEST_F(OneDestination, ThatGivesNoAnswersCarriesOnlyWhatAWitnessHasLatelyRead) {
   EXPECT_EQ(health.channels(), kBoth);
   witnesses_say({}, {}, 20);
   EXPECT_TRUE(health.loses(now));
+}
+
+TEST(WitnessDoubt, AReaderOutweighsAnotherServersComplaintOnlyForADestination) {
+  for (const std::string behind : {"east", ""}) {
+    WitnessDoubt doubt(behind);
+    doubt.review({.reports = {{behind, ChannelSet::only(0)}, {behind, {}, ChannelSet::only(0)}}});
+    EXPECT_EQ(doubt.doubted().has(0), behind.empty());
+  }
+}
+
+TEST_F(OneDestination, ThatAnswersLosesOnceItsWitnessFallsSilent) {
+  health = DestinationHealth(true, WitnessDoubt("east"));
+  witnesses_say(kBoth, {});
+  witnesses_say({}, {}, 1000);
+  health.answered({}, now);
+  expect_failure("a silent witness",
+                 [&] { EXPECT_TRUE(health.loses(now)) << "a silent witness passes for one that reads"; });
 }
 
 TEST_F(OneDestination, NeedsNoLongerProofAfterARelayHasRestartedOften) {

@@ -16,6 +16,8 @@ void WitnessDoubt::review(const failover::Reach& all) {
     read |= report.read;
     unread |= report.unread;
   }
+  // One server may reach only the deaf witness of a destination. An objection to the whole feed stands.
+  if (!behind_.empty()) unread = unread - read;
   unread_ = (unread_ - read) | unread;
   if (!read.empty() || std::ranges::count(all.witnessed, behind_) > 0) awaits_first_word_ = false;
   lately_read_ |= read;
