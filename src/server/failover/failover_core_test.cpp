@@ -166,6 +166,29 @@ TEST_F(LoneFailoverCore, BeginsNoNewEpochWhileItIsStranded) {
   EXPECT_EQ(successor_while_unheard(30s), "");
 }
 
+TEST_F(LoneFailoverCore, ReplaysForAWitnessThatHasASignalAgain) {
+  take_over();
+  seen.peers.clear();
+  seen.self.reach = {
+      .failing = {"east"}, .stranded = true, .reports = {{"east"}}, .unserved = ChannelSet::every()};
+  const auto replays_in = [&](Duration span) {
+    std::vector<Version> replays;
+    for (const Instant end = now + span; now < end;
+         seen.watermarks[0].heard = std::min<Version>(version, 50)) {
+      now = std::max(now, core.next_step());
+      const Effects effects = core.step(seen, now);
+      EXPECT_NE(effects.append.value().refusal, "");
+      if (const auto after = effects.send_after[0]) replays.push_back(*after);
+      commit(1ms);
+    }
+    return replays;
+  };
+  EXPECT_TRUE(replays_in(25s).empty());
+  seen.self.reach.reports[0].gaps[0] = 20;
+  EXPECT_EQ(replays_in(200ms), std::vector<Version>{20});
+  EXPECT_LT(replays_in(30s).size(), 7);
+}
+
 TEST_F(LoneFailoverCore, SendsHoweverSlowItsCommitsAre) {
   take_over();
   next_entry();

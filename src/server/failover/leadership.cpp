@@ -87,6 +87,7 @@ Effects Leadership::next_entry(const Observation& seen, Instant now) {
   ask_for_probes(seen, now);
   Effects replays;
   const std::string heard = judge_channels(seen, now, replays);
+  replay_for_witnesses(seen, now, replays);
   Effects effects{.append = Append{successor(seen)}};
   refuse(seen, now, *effects.append);
   if (!seen.asked_successor.value_or("").empty()) return effects;
@@ -139,6 +140,26 @@ std::string Leadership::judge_channels(const Observation& seen, Instant now, Eff
   for (const ChannelIndex channel : waiting) links_[channel].sending_from(now);
   const bool must_go = unheard.size() == links_.size() || (!unheard.empty() && worth_a_try);
   return must_go ? successor_when_unheard(seen, now) : "";
+}
+
+void Leadership::replay_for_witnesses(const Observation& seen, Instant now, Effects& effects) {
+  std::map<ChannelIndex, Version> gaps;
+  for (const WitnessReport& report : seen.self.reach.reports)
+    gaps.insert(report.gaps.begin(), report.gaps.end());
+  for (const ChannelIndex channel : ChannelSet::first(links_.size())) {
+    Probation& pause = witness_replays_[channel];
+    if (!seen.self.reach.unserved.has(channel) || !goes_unheard(links_[channel], now)) {
+      pause = {};
+    } else if (gaps.contains(channel) && !pause.lasts(now)) {
+      // The monitors went on hearing until the fade was noticed. An older gap is left to the pages.
+      const Version heard = seen.watermarks[channel].heard;
+      const Version behind = heard - std::min(gaps[channel], heard);
+      const bool is_recent =
+          static_cast<double>(behind) * seconds(seen.report_interval) <= seconds(kOnAirDeadline);
+      effects.send_after[channel] = is_recent ? heard - behind : heard;
+      pause.failed(now);
+    }
+  }
 }
 
 void Leadership::sending_from(Instant now) {

@@ -84,6 +84,8 @@ class Leadership {
   void ask_for_probes(const Observation& seen, Instant now);
   /// Orders the replays that are due. Gives the server to which this one must hand over for going unheard.
   std::string judge_channels(const Observation& seen, Instant now, Effects& effects);
+  /// The monitors get nothing until a witness reads, so they cannot show that a fade beyond them has ended.
+  void replay_for_witnesses(const Observation& seen, Instant now, Effects& effects);
   [[nodiscard]] std::string refusal(const Observation& seen, ChannelIndex channel, Instant now) const;
   void refuse(const Observation& seen, Instant now, Append& entry) const;
   [[nodiscard]] bool asked_long_ago(Instant now) const;
@@ -119,6 +121,7 @@ class Leadership {
   Instant unbroken_since_;  ///< It has sent without a pause.
   std::optional<Instant> asking_since_;
   Instant last_doubt_;
+  ByChannel<Probation> witness_replays_{};  ///< Ever further apart, so that a long one can finish.
   etcd_log::SlowSpell slow_spell_;
   Duration commit_time_{};
   std::optional<Instant> slower_since_;  ///< Than the fittest other server's log, without a break.

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -16,6 +17,8 @@ struct WitnessReport {
   std::string behind;  ///< Empty for the feed as a whole, whose air is either read or ignored.
   ChannelSet read;
   ChannelSet unread;
+  /// The last version on each channel where one has a signal and a gap. Heartbeats leave this out.
+  std::map<ChannelIndex, Version> gaps;
 
   bool operator==(const WitnessReport&) const = default;
 };

@@ -44,6 +44,7 @@ void take_channels(const nlohmann::json& status, Testimony& testimony) {
       testimony.patience[channel] = kConvincingStaleReplies;
     } else {
       wear(channel, own.at("cause"));
+      if (own.at("cause") == "gap") testimony.gaps[channel] = own.at("version").get<Version>();
     }
   }
 }
@@ -99,6 +100,7 @@ std::vector<failover::WitnessReport> witness_reports(std::span<const Testimony> 
     if (one.behind.empty()) continue;
     by_destination[one.behind].read |= said.read;
     by_destination[one.behind].unread |= said.unread;
+    by_destination[one.behind].gaps.insert(one.gaps.begin(), one.gaps.end());
   }
   std::vector<failover::WitnessReport> reports(1);
   if (any_reads && !any_rejects) {
@@ -107,7 +109,7 @@ std::vector<failover::WitnessReport> witness_reports(std::span<const Testimony> 
     reports.front().unread = ChannelSet::every();
   }
   for (const auto& [address, said] : by_destination)
-    reports.push_back({address, said.read, said.unread - said.read});
+    reports.push_back({address, said.read, said.unread - said.read, said.gaps});
   return reports;
 }
 

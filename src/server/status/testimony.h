@@ -19,6 +19,7 @@ struct Testimony {
   std::string cause;    ///< Of its state. Empty while it gives no status.
   ChannelSet channels;  ///< Those that it listens to, as it last named them.
   ChannelSet live;
+  std::map<ChannelIndex, Version> gaps;  ///< As in WitnessReport.
   /// How many more replies may find a channel stale, before that is no ordinary gap.
   ByChannel<int> patience{};
 

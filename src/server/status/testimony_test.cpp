@@ -12,7 +12,7 @@ using testing::HasSubstr;
 
 std::string terminal_status(const char* state, const char* cause, const char* channel_state = "live") {
   const nlohmann::json channel{
-      {"name", "fx"}, {"state", channel_state}, {"cause", cause}, {"reason", "a gap"}};
+      {"name", "fx"}, {"state", channel_state}, {"cause", cause}, {"reason", "a gap"}, {"version", 42}};
   return nlohmann::json{{"state", state},          {"cause", cause},
                         {"reason", "why"},         {"lineage", 7},
                         {"time_ns", "1000000000"}, {"channels", nlohmann::json::array({channel})}}
@@ -71,6 +71,15 @@ TEST_F(ThreeWitnesses, BlameADestinationForAnyStalenessThatLasts) {
     all[2].take(terminal_status("stale", "weak_signal", "stale"));
   }
   EXPECT_EQ(verdict("west"), "unread");
+}
+
+TEST_F(ThreeWitnesses, TellOfASignalThatHasReturned) {
+  for (const std::string cause : {"no_signal", "gap"}) {
+    all[2].take(terminal_status("stale", cause.c_str(), "stale"));
+    const failover::WitnessReport west = witness_reports(all, server, Instant()).back();
+    EXPECT_EQ(west.gaps.contains(0) && west.gaps.at(0) == 42, cause == "gap");
+    EXPECT_TRUE(west.read.empty());
+  }
 }
 
 TEST_F(ThreeWitnesses, ObjectIfOneRejectsTheAir) {
