@@ -6,7 +6,7 @@ relay after it, 52 of 52 and 36 of 36 did not. The feed was healthy, and the rel
 **Cause.** The relay trusted `sendmsg`. It looked at neither the carrier nor ICMP errors, and added its outputs together.
 
 **Fix.** It sends through the servers' own `Destinations`, which also takes a further relay's answers. It names a channel only while
-every output carries it, since it cannot know which of them terminals hear.
+every output that should carry it does, since it cannot know which of them terminals hear.
 
 **Cost.** One failed output fails the whole relay, as the servers see it. The other outputs still get the air.
 

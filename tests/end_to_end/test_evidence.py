@@ -62,8 +62,8 @@ def add_witness(feed, desk, more=""):
 
 
 @contextlib.contextmanager
-def dropping(match):
-    rules = f"table ip evidence {{ chain c {{ type filter hook input priority 0; {match} drop; }}; }}\n"
+def dropping(match, hook="input"):
+    rules = f"table ip evidence {{ chain c {{ type filter hook {hook} priority 0; {match} drop; }}; }}\n"
     subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
     try:
         yield
@@ -118,6 +118,29 @@ def test_a_relay_tells_of_the_relay_after_it(make_feed, tmp_path):
                 far.send_signal(signal.SIGCONT)
             assert arrives(feed, desk)
         assert refuses(feed, "cannot pass the air on")
+
+
+def test_a_hub_vouches_for_the_channels_that_its_relays_share_out(make_feed, tmp_path):
+    feed = make_feed(*CHANNELS, start=False)
+    set_air(feed, f'destinations = ["{NEAR}"]')
+    to_site = "--to", SITE_GROUP, "--interface", "lo"
+    with desk_on(SITE_GROUP, feed, tmp_path) as desk, relay(NEAR, "--to", FAR, "--to", DESK):
+        with relay(DESK, *to_site, "--channels", "0,2"):
+            with relay(FAR, *to_site, "--channels", "1"):
+                assert arrives(feed.start(), desk, "K0100")
+            with relay(FAR, *to_site, "--channels", "2"):
+                assert refuses(feed, "Channel options", "K0100")
+                assert arrives(feed, desk)
+
+
+def test_a_relay_tells_that_it_cannot_send_the_keys(make_feed):
+    feed = make_feed(*CHANNELS, "--encrypted", start=False)
+    set_air(feed, f'destinations = ["{NEAR}"]')
+    with relay(NEAR, "--to", SITE_GROUP, "--interface", "lo"):
+        feed.start()
+        with dropping("ip daddr 239.254.17.1", hook="output"):
+            assert refuses(feed, "cannot pass the air on")
+        wait_until(lambda: write(feed), "publishing to resume")
 
 
 def test_a_relay_tells_that_its_cable_is_out(make_feed, card):
@@ -222,3 +245,20 @@ def test_no_write_is_acknowledged_once_the_only_relay_has_hung(make_feed):
             only.send_signal(signal.SIGCONT)
             if acknowledged:
                 pytest.fail("no relay had repeated this write")
+
+
+@known_fault("a relay expects answers only from an output that has given one")
+def test_a_relays_restart_does_not_hide_that_the_next_has_hung(make_feed):
+    feed = make_feed(start=False)
+    set_air(feed, f'destinations = ["{NEAR}"]')
+    with relay(FAR, "--to", SITE_GROUP, "--interface", "lo") as far, contextlib.ExitStack() as fault:
+        with relay(NEAR, "--to", FAR):
+            feed.start()
+            far.send_signal(signal.SIGSTOP)
+            fault.callback(far.send_signal, signal.SIGCONT)
+            assert refuses(feed, "cannot pass the air on")
+        with relay(NEAR, "--to", FAR):
+            for _ in range(120):
+                if write(feed):
+                    pytest.fail("the only way to terminals is through the hung relay")
+                time.sleep(0.5)

@@ -17,6 +17,7 @@ struct RelayAnswer {
   /// probes could outnumber the air.
   std::uint64_t repeated = 0;
   ChannelSet channels = ChannelSet::every();  ///< It repeats these, and knows of no failure beyond it.
+  ChannelSet left_out;                        ///< By choice, which is no failure.
 };
 
 inline Bytes write_relay_answer(RelayAnswer answer) {
@@ -25,16 +26,18 @@ inline Bytes write_relay_answer(RelayAnswer answer) {
   out.fixed(kRelayAnswerMark);
   out.fixed(answer.repeated);
   out.fixed(answer.channels.bits());
+  out.fixed(answer.left_out.bits());
   return datagram;
 }
 
 /// Further bytes are ignored, since a relay may be of a later release.
 inline std::optional<RelayAnswer> read_relay_answer(ByteView datagram) {
-  if (datagram.size() < sizeof kRelayAnswerMark + sizeof(std::uint64_t) + sizeof(std::uint16_t))
+  if (datagram.size() < sizeof kRelayAnswerMark + sizeof(std::uint64_t) + 2 * sizeof(std::uint16_t))
     return std::nullopt;
   Reader in(datagram);
   if (in.fixed<std::uint32_t>() != kRelayAnswerMark) return std::nullopt;
-  return RelayAnswer{in.fixed<std::uint64_t>(), ChannelSet::from_bits(in.fixed<std::uint16_t>())};
+  const auto channels = [&] { return ChannelSet::from_bits(in.fixed<std::uint16_t>()); };
+  return RelayAnswer{in.fixed<std::uint64_t>(), channels(), channels()};
 }
 
 }  // namespace kestrel::wire

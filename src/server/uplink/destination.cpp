@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/record/keys_channel.h"
 #include "format/wire/packet.h"
 
 namespace kestrel::uplink {
@@ -62,14 +63,18 @@ void Destination::count_air(ChannelIndex channel, std::span<const Bytes> datagra
     for (const Bytes& datagram : datagrams) health.sent_bytes(datagram.size());
   }
   health.carried_air(datagrams.size() - refused, refused, now);
-  if (channel >= kMaxChannels) return;
-  std::optional<Instant>& since = refused_since[channel];
+  const bool are_keys =
+      std::ranges::all_of(datagrams, [](ByteView each) { return wire::channel_of(each) == kKeysChannel; });
+  if (channel >= kMaxChannels && !are_keys) return;
+  std::optional<Instant>& since = are_keys ? keys_refused_since : refused_since[channel];
   since = refused == datagrams.size() ? std::optional(since.value_or(now)) : std::nullopt;
+  // Keys may air seldom, so it takes a second refusal to show that the first has lasted.
+  if (are_keys) loses_keys = now - since.value_or(now) >= kLastingFailure;
 }
 
 ChannelSet Destination::carried(Instant now) const {
   ChannelSet channels;
-  for (const ChannelIndex channel : health.failing(now) ? ChannelSet() : health.channels()) {
+  for (const ChannelIndex channel : loses_keys || health.failing(now) ? ChannelSet() : health.channels()) {
     if (now - refused_since[channel].value_or(now) < kLastingFailure) channels.add(channel);
   }
   return channels;

@@ -35,7 +35,9 @@ struct Destination {
   Instant last_bounce;
   Instant last_rested;  ///< For a refusal that came to this very sender.
   ByChannel<std::optional<Instant>> refused_since{};
-  bool probed = false;  ///< At the last round of probes.
+  std::optional<Instant> keys_refused_since;
+  bool loses_keys = false;  ///< Until some leave. No channel can be read for long without them.
+  bool probed = false;      ///< At the last round of probes.
 };
 
 }  // namespace kestrel::uplink

@@ -159,9 +159,18 @@ void Destinations::watch_carriers(const std::stop_token& stop) {
 }
 
 ChannelSet Destinations::carried_by_all(Instant now) const {
+  ChannelSet channels = ChannelSet::every() - left_out_by_all();
+  for (const Destination& destination : destinations_) {
+    if (destination.health.seems_down(now)) return {};
+    channels = channels & (destination.carried(now) | destination.health.answers().left_out());
+  }
+  return channels;
+}
+
+ChannelSet Destinations::left_out_by_all() const {
   ChannelSet channels = ChannelSet::every();
   for (const Destination& destination : destinations_)
-    channels = destination.health.seems_down(now) ? ChannelSet() : channels & destination.carried(now);
+    channels = channels & destination.health.answers().left_out();
   return channels;
 }
 

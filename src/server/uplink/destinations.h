@@ -35,7 +35,9 @@ class Destinations {
   void probe(const failover::Reach& broadcaster, Instant now);
 
   [[nodiscard]] DestinationsStatus status(Instant now) const;
+  /// By all that are meant to carry them, and by one at least.
   [[nodiscard]] ChannelSet carried_by_all(Instant now) const;
+  [[nodiscard]] ChannelSet left_out_by_all() const;
 
  private:
   using Turns = std::vector<std::reference_wrapper<Destination>>;

@@ -20,6 +20,7 @@ void RelayAnswers::answered(wire::RelayAnswer answer, std::uint64_t sent, Instan
   const std::uint64_t repeated = answer.repeated;
   ever_ = true;
   channels_ = answer.channels;
+  left_out_ = answer.left_out;
   if (silent()) compared_.reset();
   if (std::exchange(unanswered_, 0) > kMostUnansweredInProof || !steady_since_ || channels_.empty())
     steady_since_ = now;

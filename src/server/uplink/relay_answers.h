@@ -30,6 +30,7 @@ class RelayAnswers {
   [[nodiscard]] bool expected() const { return demanded_ || ever_; }
   /// As its last answer named them.
   [[nodiscard]] ChannelSet channels() const { return channels_; }
+  [[nodiscard]] ChannelSet left_out() const { return left_out_; }
   [[nodiscard]] bool silent() const { return unanswered_ == kMostUnanswered; }
   /// It has lately repeated under half of what was sent.
   [[nodiscard]] bool lossy(Instant now) const { return now >= lossy_from_ && now < lossy_until_; }
@@ -61,6 +62,7 @@ class RelayAnswers {
   bool demanded_;
   bool ever_ = false;
   ChannelSet channels_ = ChannelSet::every();
+  ChannelSet left_out_;
   int unanswered_ = 0;
   std::optional<Instant> steady_since_;
   std::optional<Counts> compared_;

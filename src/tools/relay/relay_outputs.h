@@ -16,9 +16,10 @@ class RelayOutputs {
   /// Call several times in each uplink::kProbeInterval, even with nothing to send.
   void send(std::span<const Bytes> datagrams, Instant now);
 
-  /// It names only the channels that every output carries, since any one may be all that terminals hear.
+  /// It names no channel at which an output fails, since any one may be all that terminals hear.
   [[nodiscard]] wire::RelayAnswer answer(Instant now) const {
-    return {repeated_, channels_ & outputs_.carried_by_all(now)};
+    return {repeated_, channels_ & outputs_.carried_by_all(now),
+            (ChannelSet::every() - channels_) | outputs_.left_out_by_all()};
   }
   [[nodiscard]] std::uint64_t failed_sends() const { return failed_sends_; }
 
