@@ -194,6 +194,8 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A first read of a tiny channel takes several cycles](bugs/tiny-channel-takes-cycles.md)
 - [A conversion to pence gives two totals](bugs/two-totals-of-pence.md)
 - [Writes are acknowledged before a failure is known, or beside a failed relay](bugs/acknowledged-before-a-failure-is-known.md)
+- [A relay's restart hides that the next relay has hung](bugs/relay-restart-forgets-the-next.md)
+- [A witness that is cut off with its terminals stops nothing behind a relay](bugs/silent-witness-behind-a-relay.md)
 - [Writes were acknowledged by a minority of the servers, or by one site](bugs/acknowledged-by-too-few.md)
 - [At a distant site, commands say that no server is broadcasting](bugs/commands-fail-at-distant-site.md)
 - [A destination is trusted without evidence](bugs/destination-trusted-without-evidence.md)
@@ -356,6 +358,10 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A relay reports success while its outputs fail](bugs/relay-ignores-its-outputs.md)
 - [A relay on a group skips the channels after an unheard one](bugs/relay-skips-later-channels.md)
 - [A relay vouches for channels that it does not repeat](bugs/relay-vouches-for-other-channels.md)
+- [A relay that cannot send the keys vouches for every channel](bugs/relay-cannot-send-keys.md)
+- [A hub takes a relay's choice of channels for a failure](bugs/hub-refuses-channels-left-out.md)
+- [One standby's view overrules a witness that reads](bugs/standby-overrules-a-reading-witness.md)
+- [Publishing resumes 20 s late after a witnessed fade](bugs/slow-resumption-after-a-witnessed-fade.md)
 - [A removed token went on reading](bugs/removed-token-still-read.md)
 - [A load took keys and numbers that a spreadsheet had changed](bugs/resaved-files.md)
 - [A confirmed restore was undone, and `reunite` could not be repeated](bugs/restore-confirmed-too-soon.md)
