@@ -279,6 +279,50 @@ TEST(Evidence, TwoCurrenciesBearOutAnUnnamedBase) {
   EXPECT_THAT(desk.value(head + "EEE,10,5,18400"), StartsWith("partial"));
 }
 
+TEST(RowChoices, ASubtitleOfShortsNegatesNoLaterLongs) {
+  Desk desk;
+  ASSERT_EQ(desk.confirm("Symbol,Qty / Long / AAA,10 / Short / Equities / BBB,1",
+                         {{"line 2", "skip"}, {"line 4", "minus below"}, {"line 5", "minus below"}}),
+            "80 USD");
+  const std::string total = desk.value("Symbol,Qty / Long / Equities / AAA,10");
+  expect_failure("it is negated", [&] { EXPECT_NE(total, "-100 USD") << "it is negated"; });
+}
+
+TEST(Evidence, ThePriceOfCashIsNotItsAmount) {
+  Desk desk;
+  const std::string cut = "Symbol,Qty,Price,Day Change,Value / AAA,10,$10,$2,$100 / Cash,,$1.00,$1.25,";
+  ASSERT_EQ(desk.confirm(cut + "$500", {{"Day Change", "free"}}), "600 USD");
+  const std::string total = desk.value(cut);
+  expect_failure("its price counts", [&] { EXPECT_NE(total, "101 USD") << "its price counts"; });
+}
+
+TEST(Evidence, SplitCashOfAnySpellingIsNotCounted) {
+  Desk desk;
+  const std::string held = "Symbol,Qty,Value / EEE,1,5 / Cash EUR,,";
+  ASSERT_EQ(desk.confirm(held + "500\n"), "505 EUR");
+  const std::string total = desk.value(held + "12,500€\n");
+  expect_failure("it counts as 12", [&] { EXPECT_NE(total, "17 EUR") << "it counts as 12"; });
+}
+
+TEST(Evidence, TheEndOfAWordNamesNoDollar) {
+  const std::string total = Desk().confirm("Symbol,Qty,Value / AAA,10,$100 / Cash IRA$,,$500");
+  expect_failure("it is Australian",
+                 [&] { EXPECT_THAT(total, testing::Not(HasSubstr("500 AUD"))) << "it is Australian"; });
+}
+
+TEST(Evidence, QuotedCashNeedsNoLastLineBreak) {
+  Desk desk;
+  const std::string text = R"(Symbol,Qty,Price,Value / AAA,10,10,100 / Cash USD,"1,500.00")";
+  ASSERT_EQ(desk.confirm(text + "\n"), "1600 USD");
+  const std::string total = desk.value(text);
+  expect_failure("it is called cut", [&] { EXPECT_EQ(total, "1600 USD") << "it is called cut"; });
+}
+
+TEST(Evidence, AnAccountWithPointsShowsNoDecimalComma) {
+  const std::string total = Desk().value("Symbol,Quantity,Account / AAA,1.125,123.456.789");
+  expect_failure("a thousandfold", [&] { EXPECT_NE(total, "unconfirmed 11250 USD") << "a thousandfold"; });
+}
+
 TEST(Evidence, AKeyThatCannotBeReadIsNotRespelled) {
   for (const KeyStatus status : {KeyStatus::kNotEntitled, KeyStatus::kNotHeard}) {
     const Desk desk{.file = {.sheet = read_holdings(csv::whole_text("O:AAA,10\n"))}};

@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "base/os/scratch_folder.h"
+#include "expected_failure.h"
 
 namespace kestrel::importer {
 namespace {
@@ -249,6 +250,12 @@ TEST_F(SourceReader, TellsAnAddressFromSwallowedRows) {
       EXPECT_THAT(read(head + rows, {.trusted = true}), testing::StartsWith("A 1.000"));
     }
   }
+}
+
+TEST_F(SourceReader, TakesAnAddressOfThreeLines) {
+  source.columns[2] = {.header = "Name", .field = "name", .line_breaks = true};
+  const std::string records = read(head + "A,1,\"1 Elm St\nSuite 4, Floor 2, Tower B\nSalem, OR, 97301\"\n");
+  expect_failure("stray quote", [&] { EXPECT_THAT(records, testing::StartsWith("A 1.000")); });
 }
 
 TEST_F(SourceReader, TakesNoCodeForANumberAndNoShortDateForACount) {
