@@ -18,7 +18,7 @@ prepared is encrypted by a restore without that flag. Each server without a quor
 which takes that much memory. We did not measure this on a large market.
 
 **Left.** A `root.key` beside a bundle is believed, so that a feed on one machine needs no flag. `seats prepare` marks the one
-beside its own bundle, but not a copy beside another machine's.
+beside its own bundle, but not a copy beside another machine's. See [the open fault](restore-believes-first-bundles.md).
 
 **Test.** `test_a_state_that_missed_a_change_of_seats_gives_nobody_the_air`,
 `test_a_restore_without_a_quorum_learns_what_another_server_remembers` and

@@ -91,7 +91,8 @@ def test_a_state_that_missed_a_change_of_seats_gives_nobody_the_air(make_feed, t
     command = command_on_the_last(verb, feed, tmp_path / "backup")
     assert "--key-serial" in kestrel(*command, "--seats", current, check=False).stderr
     for options in (["--root", root], ["--key-serial", 1]):
-        assert "--seats" in kestrel(*command, *options, check=False).stderr
+        refusal = kestrel(*command, *options, check=False).stderr
+        assert "--seats" in refusal and (encrypted or "--clear-air" in refusal)
     kestrel(*command, "--root", root, "--seats", current)
     assert_encrypted(feed, tmp_path)
     for seat, expected in {1: [100, 20000, 30000], 2: "not_entitled"}.items():
@@ -140,7 +141,7 @@ def test_a_restore_with_an_old_root_key_encrypts_on_the_operators_word_and_marks
         "--seats",
         write_list(tmp_path, {1: "*"}),
     )
-    assert "has no seats" in kestrel(*restore, check=False).stderr
+    assert "has no seats, so it would air in the clear" in kestrel(*restore, check=False).stderr
     lose(*feed.servers)
     kestrel(*restore)
     assert tomllib.loads((feed.folder / "root.key").read_text())["has_seats"]
@@ -157,6 +158,47 @@ def test_a_backup_from_before_the_first_publisher_does_not_open_the_feed(make_fe
     kestrel("restore", *at, tmp_path / "backup", "--publishers", "")
     with pytest.raises(redis.AuthenticationError):
         feed.start().redis().hset("NEW", "volume", 1)
+
+
+def test_a_rebuild_without_the_publishers_does_not_open_the_feed(make_feed, tmp_path):
+    feed = make_feed("--publisher", "quotes", start=False)
+    (tmp_path / "schema.json").write_text(json.dumps(SCHEMA))
+    options = "--root", feed.folder / "root.key", "--schema", tmp_path / "schema.json", "--clear-air"
+    assert "anybody may publish" in kestrel("create", tmp_path / "open", *options, check=False).stderr
+    kestrel("create", tmp_path / "closed", *options, "--publisher", "quotes")
+
+
+def test_another_feeds_root_key_beside_the_bundle_does_not_stop_a_preparation(make_feed, tmp_path):
+    feed = make_feed()
+    root = shutil.move(feed.folder / "root.key", tmp_path)
+    shutil.copy(other := make_feed(start=False).folder / "root.key", feed.folder)
+    assert "has not been marked" in seats(feed, "prepare", "--root", root).stderr
+    assert (feed.folder / "root.key").read_text() == other.read_text()
+
+
+@known_fault("a restore believes a root.key beside its bundle, and any feed that runs")
+@pytest.mark.parametrize("started", [False, True])
+def test_a_restore_on_the_first_bundle_asks_about_encryption(make_feed, tmp_path, started):
+    feed = make_feed(start=False)
+    (server,) = feed.servers
+    shutil.copytree(server.data, tmp_path / "first")
+    root = shutil.copy(feed.folder / "root.key", tmp_path)
+    feed.start()
+    kestrel("backup", "--config", server.config, tmp_path / "backup")
+    seats(feed, "prepare", "--root", feed.folder / "root.key")
+    seats(feed, "apply", write_list(tmp_path, {1: "*"}))
+    seats(feed, "encrypt", "--no-wait")
+    lose(server)
+    if started:
+        shutil.copytree(tmp_path / "first", server.data)
+        feed.start()
+    else:
+        shutil.copy(root, feed.folder)
+    options = ["--key-serial", 1] * started
+    done = kestrel("restore", "--config", server.config, tmp_path / "backup", *options, check=False)
+    if "The air is clear" in done.stdout:
+        pytest.fail("it airs in the clear")
+    assert "--clear-air" in done.stderr
 
 
 def test_a_used_seat_number_is_refused(make_feed, tmp_path):
@@ -286,7 +328,8 @@ def test_a_feed_is_not_healthy_without_a_server_that_its_restore_overlooked(make
     feed.wait_until_healthy()
 
 
-def test_a_reunion_is_run_again_for_a_server_that_missed_its_order(make_feed):
+@pytest.mark.parametrize("survivor_dies", [False, True])
+def test_a_reunion_is_run_again_for_a_server_that_missed_its_order(make_feed, survivor_dies):
     feed = make_feed("--sites", "A,A,B", servers=3)
     feed.wait_until_healthy()
     *lost, left = feed.servers
@@ -311,6 +354,9 @@ def test_a_reunion_is_run_again_for_a_server_that_missed_its_order(make_feed):
             time.sleep(0.002)
         with contextlib.suppress(ProcessLookupError):
             os.killpg(command.pid, signal.SIGKILL)
+    if survivor_dies:
+        left.kill()
+        start(left)
     wait_until(lambda: feed.healthy() or not kestrel("reunite", left.config, check=False).returncode)
     feed.wait_until_healthy()
 

@@ -175,6 +175,13 @@ bool lies_beside_a_server(const fs::path& root_file) {
                              });
 }
 
+bool has_credentials_beside(const fs::path& root_file) {
+  std::error_code unlisted;
+  return std::ranges::any_of(
+      fs::directory_iterator(fs::absolute(root_file).parent_path(), unlisted),
+      [](const fs::directory_entry& each) { return each.path().extension() == ".credential"; });
+}
+
 settings::RootKey change_root_key(const fs::path& root_file,
                                   const std::function<void(settings::RootKey&)>& change) {
   // Replacing a link would leave a copy of the secret in its place, and the old serial in the real file.

@@ -46,6 +46,8 @@ std::filesystem::path root_key_beside(const std::filesystem::path& server_file);
 /// Whether a server has run from a bundle beside that root key. `kestrel seats prepare` marks such a file,
 /// while one that is kept elsewhere may be a copy from before that.
 bool lies_beside_a_server(const std::filesystem::path& root_file);
+/// Whether a publisher's credential is in that file's folder, where `kestrel publisher` puts them.
+bool has_credentials_beside(const std::filesystem::path& root_file);
 /// Rewrites the file with what `change` makes of its key, and gives that.
 settings::RootKey change_root_key(const std::filesystem::path& root_file,
                                   const std::function<void(settings::RootKey&)>& change);

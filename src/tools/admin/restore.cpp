@@ -146,6 +146,7 @@ SettledState Restoration::stop_and_salvage(Past past, const OperatorsWord& word)
     if (!holds_before_restart_is_late(has_read_its_disk))
       throw std::runtime_error(config_.servers[server].name + " has not read its disk. Run this again");
   }
+  is_reunion_ = past == Past::kWhole;
   return settle(salvage_stopped(), past, word);
 }
 
@@ -291,7 +292,16 @@ void Restoration::stage(const checkpoint::Checkpoint& state) {
 void Restoration::deliver(const cluster::RestoreOrder& order) {
   if (answering_.empty()) return;
   cluster::ServerSet missed;
-  for (const std::size_t server : answering_) missed[server] = !links_.value().order_restore(server, order);
+  for (const std::size_t server : answering_) {
+    missed[server] = !links_.value().order_restore(server, order);
+    if (!is_reunion_ || server != answering_.front()) continue;
+    // A second run is refused if another disk has the order, and this one has lost it.
+    const auto has_saved = [&] {
+      return !yet_to_take(order.state.lineage, links_.value().ask_all())[server];
+    };
+    if (missed[server] || !holds_before_restart_is_late(has_saved))
+      throw std::runtime_error(config_.name + " did not confirm the restore. Run this again");
+  }
   // A server keeps the order only in memory, until it has stopped and given its disk the permit.
   if (missed.none() && holds_before_restart_is_late([&] {
         missed = yet_to_take(order.state.lineage, links_.value().ask_all());

@@ -62,6 +62,7 @@ class Restoration {
   std::vector<std::string> left_out_;
   cluster::ServerSet off_;                      ///< Without this server.
   std::optional<cluster::LogFolder> own_disk_;  ///< If this server is stopped, and has a log folder.
+  bool is_reunion_ = false;
 };
 
 }  // namespace kestrel::admin

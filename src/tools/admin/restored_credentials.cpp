@@ -27,6 +27,14 @@ void add_forgotten(PublisherTable& later, const PublisherTable& backup) {
   }
 }
 
+/// For two tables of which either may have missed a change.
+void keep_common_rights(PublisherTable& table, const PublisherTable& other) {
+  for (auto& [id, publisher] : table.rows) {
+    if (const auto known = other.rows.find(id); known != other.rows.end())
+      publisher.rights = publishers::common_rights(publisher.rights, known->second.rights);
+  }
+}
+
 /// For two states from before publishers were in the log.
 void add_earlier(PublisherTable& table, const PublisherTable& other) {
   for (const auto& [credential, known] : other.earlier) {
@@ -97,6 +105,8 @@ void keep_revocations(const Memory& present, Memory& backup) {
                                                         std::pair(backup.lineage, table.revision));
   if (is_later) {
     std::swap(table, other);
+    // A later history with fewer changes began from an older disk.
+    if (table.revision < other.revision) keep_common_rights(table, other);
     add_forgotten(table, other);
   }
   if (table.revision == 0) add_earlier(table, other);

@@ -80,6 +80,17 @@ TEST(RestoredPublishers, MustLogInIfTheOperatorKeepsNone) {
   EXPECT_FALSE(restored_table({}, std::nullopt, {}, "").is_open());
 }
 
+TEST(RestoredPublishers, GainNoRightFromAnOlderDiskThatHasStartedSince) {
+  const Rights narrow{{"US."}, {"bid"}};
+  Memory backup = state_with({.revision = 2});
+  backup.state.controls.publishers.add(1, {.name = "quotes", .rights = narrow}, kQuotesSecret);
+  Memory started = state_with({.revision = 1});
+  started.state.controls.publishers.add(1, {.name = "quotes"}, kQuotesSecret);
+  started.lineage = backup.lineage + 1;
+  keep_revocations(started, backup);
+  EXPECT_EQ(backup.state.controls.publishers.named("quotes").rights, narrow);
+}
+
 TEST(RestoredPublishers, IncludeAForgottenOneWhoseNameAnotherHasTaken) {
   PublisherTable backup{.revision = 1};
   backup.add(1, {.name = "quotes"}, kQuotesSecret);

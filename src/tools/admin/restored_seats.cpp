@@ -46,8 +46,12 @@ std::vector<seats::Grant> read_grants(const std::filesystem::path& list, const C
 
 /// For a feed of whose seats nothing is known.
 void require_clear_feed(const OperatorsWord& word, bool knows_all) {
-  if (knows_all && !word.seat_list.empty())
-    throw InputError("the running feed has no seats: leave out --seats");
+  if (knows_all && !word.seat_list.empty()) {
+    throw InputError(
+        "the running feed has no seats, so it would air in the clear. If it has ever been encrypted, give "
+        "the "
+        "root.key that `kestrel seats prepare` marked as --root. If not, leave out --seats");
+  }
   if (!word.seat_list.empty()) {
     throw InputError(
         "neither that state nor these servers have the seats' keys. Give the feed's root.key as --root");
@@ -88,13 +92,17 @@ std::string settle_seats(const settings::ServerConfig& config, const ChannelTabl
   if (known.exists()) change.master = known.master;
   if (!change.master) {
     require_clear_feed(word, knows_all);
-    return {};
+    return "The air is clear, since nothing here knows of any seats.\n";
   }
-  if (word.seat_list.empty())
-    throw InputError(
-        "seats may have been cut off since that state. Give the current list of seats as --seats");
   const bool is_surely_clear = word.clear_air || latest->is_live;
   change.encrypts = was_encrypted || !is_surely_clear;
+  if (word.seat_list.empty()) {
+    throw InputError(fmt::format(
+        "seats may have been cut off since that state. Give the current list of seats as --seats{}",
+        was_encrypted || is_surely_clear ? ""
+                                         : ". That ENCRYPTS THE AIR FOR GOOD, so add --clear-air too if "
+                                           "`kestrel seats encrypt` has never been run"));
+  }
   change.grants = read_grants(word.seat_list, channels, latest->channels);
   require_confirmed_returns(known, change.grants, word.confirmed_returns);
   own = seats::first_seat_state(change, os::wall_now());

@@ -84,6 +84,15 @@ struct Create {
         "--encrypted. If not, add --clear-air");
   }
 
+  void check_stays_closed(const settings::ServerConfig& settings) const {
+    if (predecessor.root_file.empty() || !settings.on_loopback() || !settings.publishers.sections.empty() ||
+        !settings.publishers.revoked.empty() || !admin::has_credentials_beside(predecessor.root_file))
+      return;
+    throw InputError(
+        "anybody may publish with these settings, but there are credentials beside root.key. Add what "
+        "`kestrel publisher list --toml` prints, or move those files away if the feed never had any");
+  }
+
   std::vector<CLI::Option*> declare_settings(CLI::App& app) {
     const auto add = [&app](const char* name, auto& value, const char* help) {
       return app.add_option(name, value, help)->capture_default_str();
@@ -130,6 +139,7 @@ struct Create {
       throw InputError("a folder and --schema are required");
     admin::check_unused(folder);
     const bool encrypts = must_encrypt();
+    check_stays_closed(settings);
     // A bad file is refused here, and not when a server starts.
     if (!popularity_file.empty()) uplink::read_popular_keys(popularity_file, 1);
     loads::LoadState loads;

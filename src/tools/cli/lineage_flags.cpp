@@ -36,10 +36,7 @@ admin::OperatorsWord LineageFlags::word(const settings::ServerConfig& config,
                                         const std::filesystem::path& config_file) const {
   const std::filesystem::path beside = admin::root_key_beside(config_file);
   admin::OperatorsWord word = word_;
-  std::error_code unlisted;
-  word.has_credential_files = std::ranges::any_of(
-      std::filesystem::directory_iterator(beside.parent_path(), unlisted),
-      [](const std::filesystem::directory_entry& each) { return each.path().extension() == ".credential"; });
+  word.has_credential_files = admin::has_credentials_beside(beside);
   if (word.heard.key_serial == 0 && word.root_file.empty() && exists(beside)) word.root_file = beside;
   const std::filesystem::path& file = word.root_file;
   if (file.empty()) return word;

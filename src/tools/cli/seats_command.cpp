@@ -65,7 +65,11 @@ struct Seats {
       });
     };
     const settings::RootKey root = mark(root_file);
-    if (const std::filesystem::path beside = admin::root_key_beside(file); exists(beside)) mark(beside);
+    try {
+      if (const std::filesystem::path beside = admin::root_key_beside(file); exists(beside)) mark(beside);
+    } catch (const std::runtime_error& error) {
+      fmt::print(stderr, "The root.key beside the bundle has not been marked: {}\n", error.what());
+    }
     admin::change_seats(config, [&](const seats::SeatState& /*present*/, seats::SeatChange& change) {
       change.master = admin::seats_master(root);
     });
