@@ -204,6 +204,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [`keep` leaves out the records that the live code does not pack](bugs/keep-without-spilled-records.md)
 - [The ledger took a key for dropped while its record had no mark](bugs/ledger-and-mark-disagree.md)
 - [A file that hides its meaning still gives a wrong total or a wrong load](bugs/meanings-that-a-file-hides.md)
+- [Six faults around the first fixes to new histories](bugs/new-histories-after-the-first-fixes.md)
 - [A restore, `survive` or a rebuild aired an encrypted feed in the clear](bugs/new-history-aired-clear.md)
 - [`reunite` and a restore left added servers out](bugs/new-history-left-servers-out.md)
 - [A server that has just started airs no pages](bugs/no-pages-from-a-new-server.md)
@@ -214,6 +215,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [An unspent permit hid the loss of two disks](bugs/permit-hid-a-double-loss.md)
 - [`server remove` takes away the last server that may broadcast](bugs/remove-last-uplink.md)
 - [A removed server's bundle still ran the operators' commands](bugs/removed-server-still-operated.md)
+- [A restore on the first bundles airs an encrypted feed in the clear](bugs/restore-believes-first-bundles.md)
 - [A popularity file that SIGHUP refused ends every server at a restore](bugs/restore-ends-servers-bad-popularity.md)
 - [A restore strands paying seats while writes are acknowledged](bugs/restore-strands-seats.md)
 - [A restore from before a split lets seats read keys that they were not sold](bugs/restore-undoes-split-for-seats.md)
