@@ -172,6 +172,13 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Open, wholly or in part
 
+- [An account number with points makes a quantity a thousandfold](bugs/account-with-points.md)
+- [A sound address of three lines is refused](bugs/address-of-three-lines.md)
+- [The end of a word is taken for another country's dollar](bugs/end-of-a-word-names-a-dollar.md)
+- [Cash that is cut before its value counts as its price](bugs/price-of-cash-is-counted.md)
+- [Split cash is still counted in some spellings](bugs/split-cash-of-other-spellings.md)
+- [A subtitle of shorts negates the longs of a later file](bugs/subtitle-negates-later-longs.md)
+- [Whole cash on a last line without a break is not valued](bugs/whole-cash-is-called-cut.md)
 - [A bond with a face of 500 was valued a hundredfold](bugs/bond-of-an-odd-face.md)
 - [A statement of Interactive Brokers needed no total](bugs/statement-without-its-total.md)
 - [Values in a base currency left ordinary sheets partial](bugs/values-in-an-unnamed-base.md)
