@@ -174,10 +174,9 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 - [An account number with points makes a quantity a thousandfold](bugs/account-with-points.md)
 - [A sound address of three lines is refused](bugs/address-of-three-lines.md)
-- [The end of a word is taken for another country's dollar](bugs/end-of-a-word-names-a-dollar.md)
 - [Cash that is cut before its value counts as its price](bugs/price-of-cash-is-counted.md)
 - [Split cash is still counted in some spellings](bugs/split-cash-of-other-spellings.md)
-- [A subtitle of shorts negates the longs of a later file](bugs/subtitle-negates-later-longs.md)
+- [An empty section of shorts negated the longs below it](bugs/empty-section-of-shorts.md)
 - [Whole cash on a last line without a break is not valued](bugs/whole-cash-is-called-cut.md)
 - [A bond with a face of 500 was valued a hundredfold](bugs/bond-of-an-odd-face.md)
 - [A statement of Interactive Brokers needed no total](bugs/statement-without-its-total.md)
@@ -317,7 +316,8 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Cash one column before its place could not be counted](bugs/cash-before-its-column.md)
 - [Cash of 12.500 was taken for 12.50](bugs/cash-that-reads-two-ways.md)
 - [Cash in other dollars was counted as USD](bugs/dollars-of-another-country.md)
-- [An empty section of shorts negated the longs below it](bugs/empty-section-of-shorts.md)
+- [The end of a word was taken for another country's dollar](bugs/end-of-a-word-names-a-dollar.md)
+- [A subtitle of shorts negated the longs of a later file](bugs/subtitle-negates-later-longs.md)
 - [An option's multiplier was applied twice](bugs/multiplier-given-twice.md)
 - [Stray quotes passed for an address, and an address for stray quotes](bugs/addresses-and-stray-quotes.md)
 - [A file that gained or lost a column filled the wrong field](bugs/changed-file-filled-another-field.md)

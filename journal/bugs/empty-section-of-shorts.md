@@ -4,10 +4,8 @@
 
 **How it showed.** Once the last short was covered, the total was a complete -2,000 for 2,000.
 
-**Cause.** A title ended a section only after a row, so that a subtitle would not.
+**Cause.** A title ends a section only after a row, so that a subtitle does not.
 
-**Fix.** Every title ends it. One that comes before any row is a question, whose answer holds for that portfolio.
+**Fix.** The bug is open. Letting every title end a section [misread subtitles](subtitle-negates-later-longs.md), and was undone.
 
-**Cost.** A saved layout with such a subtitle asks once.
-
-**Test.** `RowChoices.ATitleThatEndsAnEmptySectionIsAQuestion`.
+**Test.** `RowChoices.AnEmptySectionOfShortsNegatesNoLongs`, an expected failure.

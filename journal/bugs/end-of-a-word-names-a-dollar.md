@@ -1,11 +1,13 @@
-# The end of a word is taken for another country's dollar
+# The end of a word was taken for another country's dollar
 
 **Found by** a model tester, on real processes.
 
-**How it showed.** `Cash IRA$` of `$500`, among shares in US dollars, is guessed to be 500 AUD, and is confirmed without a question. Release 0.5.0 took it for 500 USD.
+**How it showed.** `Cash IRA$` of `$500`, among shares in US dollars, was guessed to be 500 AUD, and was confirmed without a question. Release 0.5.0 took it for 500 USD.
 
-**Cause.** `currency_named_in` finds `A$`, `C$` and `R$` inside any word.
+**Cause.** `currency_named_in` found `A$`, `C$` and `R$` inside any word.
 
-**Fix.** None has been tried. The bug is open.
+**Fix.** A sign that starts with a letter counts only at the start of a word.
 
-**Test.** `Evidence.TheEndOfAWordNamesNoDollar`, an expected failure.
+**Cost.** `CashA$` names no particular dollar.
+
+**Test.** `Evidence.TheEndOfAWordNamesNoDollar`.

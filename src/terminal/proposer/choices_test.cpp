@@ -212,15 +212,13 @@ TEST(Evidence, LotsOfOneSymbolSupplyNoRate) {
   EXPECT_EQ(desk.value(head + "AAA,10,360 / AAA,5,180"), "partial 50 EUR");
 }
 
-TEST(RowChoices, ATitleThatEndsAnEmptySectionIsAQuestion) {
+TEST(RowChoices, AnEmptySectionOfShortsNegatesNoLongs) {
   Desk desk;
   ASSERT_EQ(desk.confirm("Symbol,Qty / Short / BBB,1 / Long / AAA,10",
                          {{"line 2", "minus below"}, {"line 4", "skip"}}),
             "80 USD");
-  const std::string covered = "Symbol,Qty / Short / Long / AAA,10";
-  EXPECT_EQ(desk.confirm(covered), "'line 3' is still open");
-  EXPECT_EQ(Desk(desk).confirm(covered, {{"line 3", "minus below"}}), "-100 USD");
-  EXPECT_EQ(desk.confirm(covered, {{"line 3", "skip"}}), "100 USD");
+  const std::string total = desk.value("Symbol,Qty / Short / Long / AAA,10");
+  expect_failure("it is negated", [&] { EXPECT_NE(total, "-100 USD") << "it is negated"; });
 }
 
 TEST(RowChoices, DollarsPassToNoOtherCountry) {
@@ -282,18 +280,16 @@ TEST(Evidence, TwoCurrenciesBearOutAnUnnamedBase) {
 TEST(RowChoices, ASubtitleOfShortsNegatesNoLaterLongs) {
   Desk desk;
   ASSERT_EQ(desk.confirm("Symbol,Qty / Long / AAA,10 / Short / Equities / BBB,1",
-                         {{"line 2", "skip"}, {"line 4", "minus below"}, {"line 5", "minus below"}}),
+                         {{"line 2", "skip"}, {"line 4", "minus below"}, {"line 5", "skip"}}),
             "80 USD");
-  const std::string total = desk.value("Symbol,Qty / Long / Equities / AAA,10");
-  expect_failure("it is negated", [&] { EXPECT_NE(total, "-100 USD") << "it is negated"; });
+  EXPECT_EQ(desk.value("Symbol,Qty / Long / Equities / AAA,10"), "100 USD");
 }
 
 TEST(Evidence, ThePriceOfCashIsNotItsAmount) {
   Desk desk;
   const std::string cut = "Symbol,Qty,Price,Day Change,Value / AAA,10,$10,$2,$100 / Cash,,$1.00,$1.25,";
   ASSERT_EQ(desk.confirm(cut + "$500", {{"Day Change", "free"}}), "600 USD");
-  const std::string total = desk.value(cut);
-  expect_failure("its price counts", [&] { EXPECT_NE(total, "101 USD") << "its price counts"; });
+  EXPECT_EQ(desk.value(cut), "partial 100 USD");
 }
 
 TEST(Evidence, SplitCashOfAnySpellingIsNotCounted) {
@@ -305,9 +301,8 @@ TEST(Evidence, SplitCashOfAnySpellingIsNotCounted) {
 }
 
 TEST(Evidence, TheEndOfAWordNamesNoDollar) {
-  const std::string total = Desk().confirm("Symbol,Qty,Value / AAA,10,$100 / Cash IRA$,,$500");
-  expect_failure("it is Australian",
-                 [&] { EXPECT_THAT(total, testing::Not(HasSubstr("500 AUD"))) << "it is Australian"; });
+  EXPECT_EQ(Desk().confirm("Symbol,Qty,Value / AAA,10,$100 / Cash IRA$,,$500"), "600 USD");
+  EXPECT_THAT(Desk().confirm("Symbol,Qty,Value / AAA,10,$100 / Cash A$,,$500"), HasSubstr("500 AUD"));
 }
 
 TEST(Evidence, QuotedCashNeedsNoLastLineBreak) {

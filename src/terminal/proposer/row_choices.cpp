@@ -65,25 +65,6 @@ void forget_own_rule(Draft& draft, const RowReading& use) {
   if (!use.shares_wording) draft.layout.rows.erase(use.own_key().with_any_amount());
 }
 
-/// A title right below one that negates or skips may be its subtitle, or end a section that has no rows.
-void doubt_subtitles(Draft& draft) {
-  std::optional<Effect> opened;
-  for (std::size_t index = 0; index < draft.reading->rows.size(); ++index) {
-    const RowReading& use = draft.reading->rows[index];
-    if (use.identity) opened.reset();
-    if (use.identity || !use.is_ruled) continue;
-    const Effect effect = rule_of(draft.layout, use)->effect;
-    if (effect == Effect::kMinusBelow || effect == Effect::kSkipBelow) opened = effect;
-    if (!opened || effect != Effect::kSkip || has_number(draft.sheet.rows[index])) continue;
-    const bool is_open = !use.has_own_rule && !draft.used.contains(draft.line_id(index));
-    if (!is_open || draft.base.lines.contains(use.line_key)) opened.reset();
-    if (!use.has_own_rule)
-      set_own_rule(draft, index,
-                   {{.effect = opened.value_or(Effect::kSkip), .open = is_open},
-                    "does the title above reach past it?"});
-  }
-}
-
 bool is_same_choice(const Rule& one, const Rule& other) { return one.text() == other.text(); }
 
 }  // namespace
@@ -176,7 +157,6 @@ void take_line_answers(Draft& draft) {
 
 void reconcile_rows(Draft& draft) {
   draft.reread();
-  doubt_subtitles(draft);
   for (std::size_t index = 0; index < draft.reading->rows.size(); ++index) {
     const RowReading& use = draft.reading->rows[index];
     if (!use.is_ruled) continue;

@@ -1,6 +1,7 @@
 #include "terminal/proposer/tables.h"
 
 #include <algorithm>
+#include <cctype>
 
 #include "terminal/proposer/near_matches.h"
 #include "terminal/proposer/words.h"
@@ -48,8 +49,14 @@ std::string currency_named_in(std::string_view text) {
     const std::string code = currency_code(word);
     if (is_currency(code) && text.find(code) != std::string::npos) return code;
   }
+  const auto is_letter_at = [&](std::size_t at) {
+    return std::isalpha(static_cast<unsigned char>(text[at])) != 0;
+  };
   for (const std::string_view sign : {"€", "£", "¥", "₹", "HK$", "CA$", "C$", "A$", "R$", "$"}) {
-    if (text.find(sign) != std::string::npos) return currency_of_mark(sign);
+    const std::size_t at = text.find(sign);
+    if (at == std::string::npos) continue;
+    const bool ends_word = at > 0 && is_letter_at(at - 1) && is_letter_at(at);
+    if (!ends_word) return currency_of_mark(sign);
   }
   return {};
 }

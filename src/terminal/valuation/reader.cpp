@@ -256,6 +256,7 @@ class Reader {
     const bool is_contradicted = (rule != nullptr && use.has_own_rule && verdict.contradicts(*rule)) ||
                                  (verdict.counts() && verdict.has_two_factors);
     if (is_contradicted) verdict.effect = Effect::kUnclear;
+    section_has_rows_ = section_has_rows_ || use.identity;
     if (verdict.counts() && !use.identity) {
       if (rule == nullptr) tell(News::Kind::kLine, in_quotes(csv::line_text(row().cells)) + " is new");
       verdict.effect = Effect::kUnclear;
@@ -273,10 +274,11 @@ class Reader {
   /// Says whether the row is one.
   bool take_title(Effect effect) {
     const bool opens_section = effect == Effect::kMinusBelow || effect == Effect::kSkipBelow;
-    if (opens_section || (effect == Effect::kSkip && !has_number(row()))) {
+    if (opens_section || (effect == Effect::kSkip && section_has_rows_ && !has_number(row()))) {
       section_ = effect == Effect::kMinusBelow ? Effect::kMinus
                  : opens_section               ? Effect::kSkip
                                                : Effect::kCount;
+      section_has_rows_ = false;
     }
     return opens_section;
   }
@@ -370,8 +372,9 @@ class Reader {
     // A label and its amount do not follow the table's columns.
     const bool is_labelled =
         row().width == 2 && table_->columns.size() > 2 && !any_number_in(row().cells.front());
-    if (!amount) amount = only_number(is_labelled);
-    if (!amount) amount = shifted_value();
+    // A figure in the column of prices is the amount only if the line has no other.
+    if (!amount) amount = only_number(is_labelled || use.price.has_value());
+    if (!amount && !use.price) amount = shifted_value();
     if (!amount) holding.doubt = "the amount of cash is unclear";
     if (amount && !use.value) use.value = amount->approximate();
     return amount;
@@ -434,6 +437,7 @@ class Reader {
   std::size_t index_ = 0;
   const Table* table_ = &kNoTable;
   Effect section_ = Effect::kCount;
+  bool section_has_rows_ = false;
   std::unordered_map<std::string, std::int64_t> likes_;
   std::unordered_map<std::string, const Row*> first_days_;
   std::unordered_set<std::string> held_;
