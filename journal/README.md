@@ -208,6 +208,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Attached programs took every descriptor of their host](bugs/guests-take-all-descriptors.md)
 - [A terminal gives up its hole in a fade of minutes](bugs/hole-given-up-in-a-long-fade.md)
 - [`keep` leaves out the records that the live code does not pack](bugs/keep-without-spilled-records.md)
+- [Four faults remain in whose keys and marks a roll may touch](bugs/ownership-after-the-first-fixes.md)
 - [The ledger took a key for dropped while its record had no mark](bugs/ledger-and-mark-disagree.md)
 - [A file that hides its meaning still gives a wrong total or a wrong load](bugs/meanings-that-a-file-hides.md)
 - [Six faults around the first fixes to new histories](bugs/new-histories-after-the-first-fixes.md)
@@ -339,6 +340,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Refused batches and `source` commands passed for signs of life](bugs/false-signs-of-life.md)
 - [A cut, doubled or ambiguous holdings file gave a complete total](bugs/files-that-read-two-ways.md)
 - [A published text became a formula in a sheet that splits at semicolons](bugs/formula-after-a-semicolon.md)
+- [A write that had waited at a paused server was committed over a later one](bugs/pause-hidden-by-a-slow-replay.md)
 - [A report that had arrived was refused at a change of the signing key](bugs/held-report-lost-to-a-mended-manifest.md)
 - [A held-up write did not wait for its close after a handover](bugs/held-up-write-skips-its-wait.md)
 - [A key is used before anybody has heard it](bugs/key-used-unheard.md)

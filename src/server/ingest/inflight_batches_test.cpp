@@ -381,5 +381,18 @@ TEST(LeaderInbox, AddsUpTheRealGapsOfTheVersionsThatARequestMissed) {
   EXPECT_GT(inbox.time_since(1), kOnAirDeadline - 25ms);
 }
 
+TEST(ReplayMeter, SeesAPauseHoweverSlowlyItsVersionsAreReplayed) {
+  constexpr Duration kStep = std::chrono::milliseconds(25);
+  ReplayMeter meter;
+  FeedTime stamp(std::chrono::hours(1000));
+  Instant now(std::chrono::hours(1));
+  ASSERT_FALSE(meter.replays(stamp, now));
+  now += 140 * kStep;
+  int lapses = 0;
+  for (int version = 0; version < 400; ++version)
+    lapses += meter.replays(stamp += kStep, now += kStep * 2 / 3) ? 1 : 0;
+  EXPECT_EQ(lapses, 3);
+}
+
 }  // namespace
 }  // namespace kestrel::ingest

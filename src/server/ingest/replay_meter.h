@@ -14,9 +14,15 @@ class ReplayMeter {
  public:
   /// Call for every entry. It is true once for each kMostLag of versions that are replayed.
   bool replays(FeedTime stamp, Instant now) {
-    const Duration step = std::clamp(stamp - std::exchange(stamp_, stamp), Duration::zero(), kLongestStep);
-    const Duration took = std::min(now - std::exchange(applied_, now), sequencer::kMostLag);
-    gained_ = std::max(gained_ + step - kLeastSpeed * took, Duration::zero());
+    const Duration step = std::max(stamp - std::exchange(stamp_, stamp), Duration::zero());
+    const Duration took = now - std::exchange(applied_, now);
+    if (took >= sequencer::kMostLag) stalled_ += took;
+    stalled_ = std::max(stalled_ - step, Duration::zero());
+    // A version that was made while this server stood still is replayed, however slowly.
+    const Duration cost = stalled_ > Duration::zero() && took < sequencer::kMostLag
+                              ? Duration::zero()
+                              : kLeastSpeed * std::min(took, sequencer::kMostLag);
+    gained_ = std::max(gained_ + std::min(step, kLongestStep) - cost, Duration::zero());
     if (gained_ < sequencer::kMostLag) return false;
     gained_ = {};
     return true;
@@ -30,6 +36,7 @@ class ReplayMeter {
   FeedTime stamp_;
   Instant applied_;
   Duration gained_{};
+  Duration stalled_{};  ///< What is left of a stall, less the versions that have been applied since.
 };
 
 /// Until when input that was sent during a lapse may still arrive. TCP doubles its wait at each try, so that

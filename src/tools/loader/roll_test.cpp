@@ -230,6 +230,25 @@ TEST_F(Roll, StillKeepsThemOnceThatPublisherIsGone) {
   expect_failure("dropped", [&] { EXPECT_EQ(feed.listing(), "A B C FX:A") << "it is dropped"; });
 }
 
+TEST_F(Roll, KeepsThemWhenItsSourceIsRetired) {
+  roll("FX:A");
+  feed.pass_days(40);
+  roll("FX:A");
+  ASSERT_EQ(feed.listing(), "FX:A");
+  feed.others_prefixes = {"FX:"};
+  feed.send(plan_retirement(0, feed.view()));
+  ASSERT_TRUE(feed.has("FX:A"));
+  expect_failure("dropped", [&] { EXPECT_EQ(feed.listing(), "FX:A") << "it is dropped"; });
+}
+
+TEST_F(Roll, MarksADelistedKeyThatIsAStreamsWholePrefix) {
+  feed.others_prefixes = {"A", "B", "C"};
+  roll("A B C");
+  roll("A B");
+  ASSERT_TRUE(feed.has("C"));
+  expect_failure("no mark", [&] { EXPECT_EQ(feed.listing(), "A B C*") << "it has no mark"; });
+}
+
 TEST_F(Roll, ASourceIsItsPublishersUnderAnyNameAndNotANamesakes) {
   feed.account = {.name = "vendor", .key_prefixes = {"EQ:"}, .id = 1};
   feed.declare(closes_source("daily"));
@@ -271,6 +290,12 @@ TEST_F(Roll, NorOneThatIsTodaysDate) {
   feed.commit({{"HSET", "C", "dropped_on", "20250225"}});
   roll("A B C");
   expect_failure("cleared", [&] { EXPECT_EQ(feed.get("C", "dropped_on"), "20250225") << "it is cleared"; });
+}
+
+TEST_F(Roll, NorOneWhoseFileIsTrustedForAnotherReason) {
+  feed.commit({{"HSET", "C", "dropped_on", "7"}});
+  feed.load(closes_of("A B C"), "main", {.replace = true, .max_delete_percent = 100, .trusted = true});
+  expect_failure("cleared", [&] { EXPECT_EQ(feed.get("C", "dropped_on"), "7") << "it is cleared"; });
 }
 
 TEST_F(Roll, IsRefusedIfItDropsTooMuchThoughOthersListTheKeys) {
