@@ -43,3 +43,13 @@ One client made 400 single writes at the broadcaster, on loopback with disks in 
 A fourth run, at 2+1, ended after 66 faults with its last story unchecked. A disk from before such a recovery had come back, and the feed asked about two histories. The script now takes fresh copies after a recovery, and the run at 2+1 above repeated that seed.
 
 **Tests.** `SavingRule.*`, `HoldersTest.*`, `SAVE_ON_COMMIT` in `voters.pml`, and in `test_sites.py` the tests of a second site, of an operator's change, of two of five, and of a server that the leader cannot hear.
+
+## The cost on the main path
+
+Commit 592c8138, which has the other fixes of 0.6.0 too, ran alternately with 0.5.0 on 32 quiet cores, three times each. Each run played `market` at full size
+for 15 s, with three servers and four terminals. None broke a promise, but each checked only 20 to 24 answers.
+
+| Acknowledgement, ms | 0.5.0 | 592c8138 |
+|---|---|---|
+| Median | 21.4, 21.6, 20.6 | 23.0, 23.4, 21.6 |
+| p99 | 384.0, 37.4, 35.7 | 37.6, 38.0, 37.4 |
