@@ -100,19 +100,11 @@ def test_a_channel_that_is_not_heard_refuses_only_the_batches_that_touch_it(make
     relay = [KESTREL, "relay", "--listen", "127.0.0.1:9100", "--to", group, "--interface", "lo"]
     with running(*relay):
         client = feed.start().redis()
-
-    def trusts_the_new_relay():
-        try:
-            return client.hset("K0001", "volume", 0) == 0
-        except redis.ResponseError as error:
-            assert str(error).startswith("REFUSED")
-
     with running(*relay, "--channels", "0,2"):
         wait_until(
             lambda: [it["on_air"] for it in feed.servers[0].status()["channels"]] == [True, False, True]
         )
         wait_until(lambda: feed.servers[0].status()["unheard_s"] > 1.3)
-        wait_until(trusts_the_new_relay, "evidence from the restarted relay")
         assert any("Channel options is not heard" in it for it in feed.servers[0].status()["problems"])
         with pytest.raises(redis.ResponseError, match="no monitor hears the air, on channel options"):
             client.hset("K0200", "volume", 1)

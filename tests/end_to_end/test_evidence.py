@@ -247,7 +247,6 @@ def test_no_write_is_acknowledged_once_the_only_relay_has_hung(make_feed):
                 pytest.fail("no relay had repeated this write")
 
 
-@known_fault("a relay expects answers only from an output that has given one")
 def test_a_relays_restart_does_not_hide_that_the_next_has_hung(make_feed):
     feed = make_feed(start=False)
     set_air(feed, f'destinations = ["{NEAR}"]')
@@ -258,7 +257,9 @@ def test_a_relays_restart_does_not_hide_that_the_next_has_hung(make_feed):
             fault.callback(far.send_signal, signal.SIGCONT)
             assert refuses(feed, "cannot pass the air on")
         with relay(NEAR, "--to", FAR):
-            for _ in range(120):
-                if write(feed):
-                    pytest.fail("the only way to terminals is through the hung relay")
+            assert refuses(feed, "a further relay that it feeds has yet to answer")
+            for _ in range(20):
+                assert write(feed) is None
                 time.sleep(0.5)
+            fault.close()
+            wait_until(lambda: write(feed), "an acknowledgement")

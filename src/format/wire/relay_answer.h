@@ -12,12 +12,26 @@ inline constexpr Duration kRelayAnswerInterval = std::chrono::milliseconds(50);
 /// "KRLY", when written.
 inline constexpr std::uint32_t kRelayAnswerMark = 0x594c524b;
 
+/// A relay keeps nothing through a restart, so its senders remember this for it.
+struct FurtherRelays {
+  std::uint32_t outputs = 0;   ///< A checksum of the addresses that the relay sends to.
+  std::uint16_t answered = 0;  ///< So many of them have answered it.
+
+  void write(Writer& out) const {
+    out.fixed(outputs);
+    out.fixed(answered);
+  }
+  static FurtherRelays read(Reader& in) { return {in.fixed<std::uint32_t>(), in.fixed<std::uint16_t>()}; }
+  bool operator==(const FurtherRelays&) const = default;
+};
+
 struct RelayAnswer {
   /// The bytes that the relay has passed on since it started, from any sender. As packets, the standbys'
   /// probes could outnumber the air.
   std::uint64_t repeated = 0;
   ChannelSet channels = ChannelSet::every();  ///< It repeats these, and knows of no failure beyond it.
   ChannelSet left_out;                        ///< By choice, which is no failure.
+  FurtherRelays further;
 };
 
 inline Bytes write_relay_answer(RelayAnswer answer) {
@@ -27,17 +41,18 @@ inline Bytes write_relay_answer(RelayAnswer answer) {
   out.fixed(answer.repeated);
   out.fixed(answer.channels.bits());
   out.fixed(answer.left_out.bits());
+  answer.further.write(out);
   return datagram;
 }
 
 /// Further bytes are ignored, since a relay may be of a later release.
 inline std::optional<RelayAnswer> read_relay_answer(ByteView datagram) {
-  if (datagram.size() < sizeof kRelayAnswerMark + sizeof(std::uint64_t) + 2 * sizeof(std::uint16_t))
-    return std::nullopt;
+  static const std::size_t kSize = write_relay_answer({}).size();
+  if (datagram.size() < kSize) return std::nullopt;
   Reader in(datagram);
   if (in.fixed<std::uint32_t>() != kRelayAnswerMark) return std::nullopt;
   const auto channels = [&] { return ChannelSet::from_bits(in.fixed<std::uint16_t>()); };
-  return RelayAnswer{in.fixed<std::uint64_t>(), channels(), channels()};
+  return RelayAnswer{in.fixed<std::uint64_t>(), channels(), channels(), FurtherRelays::read(in)};
 }
 
 }  // namespace kestrel::wire

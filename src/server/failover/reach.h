@@ -9,6 +9,7 @@
 
 #include "base/record/bytes.h"
 #include "base/record/channel_set.h"
+#include "format/wire/relay_answer.h"
 
 namespace kestrel::failover {
 
@@ -36,6 +37,7 @@ struct Reach {
   std::vector<WitnessReport> reports;  ///< At first hand, since hearsay that was passed on would never end.
   ChannelSet unserved;                 ///< No destination that serves terminals carries these.
   std::string objection;               ///< Why the witnesses let nothing be published, if they do.
+  std::multimap<std::string, wire::FurtherRelays> further;  ///< The most that each relay is known to feed.
 
   /// Whether another server's destination might make up for one at which this server fails.
   [[nodiscard]] bool lacks(const std::string& address) const {
@@ -70,6 +72,11 @@ inline void write_reach(Writer& out, const Reach& reach) {
   }
   out.varint(reach.unserved.bits());
   out.text(reach.objection);
+  out.varint(reach.further.size());
+  for (const auto& [address, relays] : reach.further) {
+    out.text(address);
+    relays.write(out);
+  }
 }
 
 inline Reach read_reach(Reader& in) {
@@ -83,6 +90,10 @@ inline Reach read_reach(Reader& in) {
     reach.reports.push_back({std::string(in.text()), channels(), channels()});
   reach.unserved = channels();
   reach.objection = in.text();
+  for (auto left = in.bounded(in.remaining()); left > 0; --left) {
+    const std::string address(in.text());
+    reach.further.emplace(address, wire::FurtherRelays::read(in));
+  }
   return reach;
 }
 

@@ -88,6 +88,8 @@ std::string Destination::explain(Instant now) const {
            "put a "
            "witness behind it, or list it in `unwatched` under [air]";
   if (answers.silent()) return "the relay does not answer";
+  if (answers.has_forgotten_a_relay())
+    return "the relay has restarted, and a further relay that it feeds has yet to answer it";
   if (answers.channels().empty()) return "the relay cannot pass the air on, and its log says why";
   if (health.goes_unwitnessed(now)) return "no witness behind it hears anything, or none answers";
   return answers.lossy(now) ? "the relay repeats under half of what is sent to it" : cause;

@@ -67,7 +67,8 @@ void DestinationHealth::review(const failover::Reach& all, Instant now) {
 ChannelSet DestinationHealth::witnessed_channels() const {
   if (!witnesses_) return ChannelSet::every();
   const bool has_no_other_evidence = needs_evidence_ && !answers_.ever();
-  return (has_no_other_evidence ? witnesses_->lately_read() : ChannelSet::every()) - witnesses_->doubted();
+  const ChannelSet read = witnesses_->lately_read();
+  return (has_no_other_evidence || read.empty() ? read : ChannelSet::every()) - witnesses_->doubted();
 }
 
 void DestinationHealth::answered(wire::RelayAnswer answer, Instant now) {

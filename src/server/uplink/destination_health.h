@@ -21,7 +21,8 @@ class DestinationHealth {
   };
 
   DestinationHealth() = default;
-  /// One that `needs_evidence` carries only what its answers or its witnesses vouch for.
+  /// One that `needs_evidence` carries only what its answers or its witnesses vouch for. Any that has
+  /// witnesses carries nothing while none of them reads.
   DestinationHealth(bool needs_evidence, std::optional<WitnessDoubt> witnesses)
       : needs_evidence_(needs_evidence),
         answers_(needs_evidence && !witnesses),
@@ -41,6 +42,7 @@ class DestinationHealth {
   void review(const failover::Reach& all, Instant now);
   void sent_bytes(std::uint64_t bytes) { air_taken_ += bytes; }
   void compare_with_others(bool lossy, bool repeating) { answers_.compare_with_others(lossy, repeating); }
+  void remember(wire::FurtherRelays known) { answers_.remember(known); }
   /// An answer outdates every ICMP error.
   void answered(wire::RelayAnswer answer, Instant now);
   /// An earlier probe has left this machine.

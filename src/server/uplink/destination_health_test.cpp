@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "expected_failure.h"
-
 namespace kestrel::uplink {
 namespace {
 
@@ -183,8 +181,18 @@ TEST_F(OneDestination, ThatAnswersLosesOnceItsWitnessFallsSilent) {
   witnesses_say(kBoth, {});
   witnesses_say({}, {}, 1000);
   health.answered({}, now);
-  expect_failure("a silent witness",
-                 [&] { EXPECT_TRUE(health.loses(now)) << "a silent witness passes for one that reads"; });
+  EXPECT_TRUE(health.loses(now));
+  witnesses_say(ChannelSet::only(0), {});
+  EXPECT_TRUE(!health.loses(now) && health.channels().covers(kBoth));
+}
+
+TEST_F(OneDestination, ThatNeedsNoEvidenceLosesOnceItsWitnessFallsSilent) {
+  health = DestinationHealth(false, WitnessDoubt("east"));
+  witnesses_say(kBoth, {});
+  witnesses_say({}, {}, 20);
+  EXPECT_FALSE(health.loses(now));
+  witnesses_say({}, {}, 20);
+  EXPECT_TRUE(health.loses(now));
 }
 
 TEST_F(OneDestination, NeedsNoLongerProofAfterARelayHasRestartedOften) {

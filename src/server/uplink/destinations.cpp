@@ -5,6 +5,7 @@
 #include "base/os/carrier.h"
 #include "base/os/waits.h"
 #include "base/record/keys_channel.h"
+#include "format/wire/checksum.h"
 #include "format/wire/packet.h"
 
 namespace kestrel::uplink {
@@ -111,6 +112,9 @@ void Destinations::review(const failover::Reach& all, Instant now) {
     const bool was_silent = health.answers().silent();
     health.compare_with_others(stranger_is_lossy || names(all.lossy, destination),
                                names(all.repeating, destination));
+    for (const auto& [address, known] : all.further) {
+      if (address == destination.address) health.remember(known);
+    }
     health.review(all, now);
     if (destination.parsed.is_multicast()) continue;
     if (const auto answer = wire::read_relay_answer(destination.sender.take_reply()))
@@ -174,6 +178,16 @@ ChannelSet Destinations::left_out_by_all() const {
   return channels;
 }
 
+wire::FurtherRelays Destinations::relays() const {
+  std::string addresses;
+  std::uint16_t answered = 0;
+  for (const Destination& destination : destinations_) {
+    addresses += destination.address + ' ';
+    if (destination.health.answers().ever()) ++answered;
+  }
+  return {wire::checksum_of(as_bytes(addresses)), answered};
+}
+
 DestinationsStatus Destinations::status(Instant now) const {
   DestinationsStatus status{.reach = {.stranded = true, .unserved = ChannelSet::every()},
                             .group_withheld = !destinations_.back().serves_terminals};
@@ -193,6 +207,8 @@ DestinationsStatus Destinations::status(Instant now) const {
     if (destination.health.is_witnessed()) status.reach.witnessed.push_back(destination.address);
     if (now - destination.last_rested < kRestIsNews) status.reach.resting.push_back(destination.address);
     if (destination.health.answers().was_lossy(now)) status.reach.lossy.push_back(destination.address);
+    if (const wire::FurtherRelays further = destination.health.answers().further(); further.answered > 0)
+      status.reach.further.emplace(destination.address, further);
     if (destination.health.proven(now)) status.reach.proven.push_back(destination.address);
   }
   return status;

@@ -38,6 +38,7 @@ class Destinations {
   /// By all that are meant to carry them, and by one at least.
   [[nodiscard]] ChannelSet carried_by_all(Instant now) const;
   [[nodiscard]] ChannelSet left_out_by_all() const;
+  [[nodiscard]] wire::FurtherRelays relays() const;
 
  private:
   using Turns = std::vector<std::reference_wrapper<Destination>>;

@@ -19,15 +19,15 @@ constexpr int kMostUnansweredInProof = 3;
 void RelayAnswers::answered(wire::RelayAnswer answer, std::uint64_t sent, Instant now) {
   const std::uint64_t repeated = answer.repeated;
   ever_ = true;
-  channels_ = answer.channels;
-  left_out_ = answer.left_out;
-  if (silent()) compared_.reset();
-  if (std::exchange(unanswered_, 0) > kMostUnansweredInProof || !steady_since_ || channels_.empty())
+  const bool has_restarted = repeated < std::exchange(last_, answer).repeated;
+  remember(std::exchange(further_, answer.further));
+  if (silent() || has_restarted) compared_.reset();
+  if (std::exchange(unanswered_, 0) > kMostUnansweredInProof || !steady_since_ || channels().empty())
     steady_since_ = now;
   const bool sends = std::exchange(last_sent_, sent) != sent;
   if (sends) last_sending_ = now;
   if (!sends && now - last_sending_ < kLongestLull) return;
-  if (compared_ && sends && repeated >= compared_->repeated) {
+  if (compared_ && sends) {
     if (now - compared_->time < kComparedSpan) return;
     const bool lost_most = 2 * (repeated - compared_->repeated) < sent - compared_->sent;
     if (!was_lossy(now)) lossy_from_ = now + kUntilOthersSuspect;

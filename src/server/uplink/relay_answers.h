@@ -28,9 +28,18 @@ class RelayAnswers {
 
   [[nodiscard]] bool ever() const { return ever_; }
   [[nodiscard]] bool expected() const { return demanded_ || ever_; }
-  /// As its last answer named them.
-  [[nodiscard]] ChannelSet channels() const { return channels_; }
-  [[nodiscard]] ChannelSet left_out() const { return left_out_; }
+  /// As its last answer named them, if that can be believed.
+  [[nodiscard]] ChannelSet channels() const {
+    return has_forgotten_a_relay() ? ChannelSet() : last_.channels;
+  }
+  [[nodiscard]] ChannelSet left_out() const { return last_.left_out; }
+  [[nodiscard]] wire::FurtherRelays further() const { return further_; }
+  /// It has restarted, and takes a further relay that is silent for something that cannot answer.
+  [[nodiscard]] bool has_forgotten_a_relay() const { return last_.further.answered < further_.answered; }
+  /// Takes what it has said before, to this server or another.
+  void remember(wire::FurtherRelays known) {
+    if (known.outputs == further_.outputs) further_.answered = std::max(further_.answered, known.answered);
+  }
   [[nodiscard]] bool silent() const { return unanswered_ == kMostUnanswered; }
   /// It has lately repeated under half of what was sent.
   [[nodiscard]] bool lossy(Instant now) const { return now >= lossy_from_ && now < lossy_until_; }
@@ -61,8 +70,8 @@ class RelayAnswers {
 
   bool demanded_;
   bool ever_ = false;
-  ChannelSet channels_ = ChannelSet::every();
-  ChannelSet left_out_;
+  wire::RelayAnswer last_;
+  wire::FurtherRelays further_;
   int unanswered_ = 0;
   std::optional<Instant> steady_since_;
   std::optional<Counts> compared_;

@@ -112,5 +112,30 @@ TEST_F(ARelay, IsNotLossyForHavingRestarted) {
   for (int step = 0; step < 50; ++step, repeat_for(100ms, 10)) ASSERT_FALSE(answers.lossy(now));
 }
 
+TEST_F(ARelay, IsNotLossyForHavingRestartedInItsFirstSeconds) {
+  repeat_for(1600ms, 10);
+  repeated = 0;
+  for (int step = 0; step < 50; ++step, repeat_for(100ms, 10)) ASSERT_FALSE(answers.was_lossy(now));
+}
+
+TEST_F(ARelay, CarriesNothingAfterARestartUntilItsFurtherRelaysHaveAnswered) {
+  answers.answered({.further = {7, 2}}, 0, now);
+  answers.answered({.further = {7, 1}}, 0, now + 1h);
+  EXPECT_TRUE(answers.channels().empty());
+  RelayAnswers of_a_new_server;
+  of_a_new_server.answered({.further = {7, 1}}, 0, now + 1h);
+  of_a_new_server.remember(answers.further());
+  EXPECT_TRUE(of_a_new_server.channels().empty());
+  answers.answered({.further = {7, 2}}, 0, now + 1h);
+  EXPECT_FALSE(answers.channels().empty());
+}
+
+TEST_F(ARelay, WithOtherOutputsNeedsNoAnswerFromTheOldOnes) {
+  answers.answered({.further = {7, 2}}, 0, now);
+  answers.answered({.further = {8, 0}}, 0, now);
+  answers.remember({7, 2});
+  EXPECT_FALSE(answers.channels().empty());
+}
+
 }  // namespace
 }  // namespace kestrel::uplink

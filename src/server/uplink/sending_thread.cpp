@@ -42,6 +42,7 @@ failover::Reach pooled_reach(const settings::ServerConfig& config, std::span<con
     append(all.lossy, peer.reach.lossy);
     append(all.witnessed, peer.reach.witnessed);
     append(all.reports, peer.reach.reports);
+    all.further.insert(peer.reach.further.begin(), peer.reach.further.end());
     if (peer.reach.resting.empty()) continue;
     for (const settings::ServerAddress& server : config.current_servers()) {
       if (server.name == peer.name && server.host == config.self().host)

@@ -19,7 +19,7 @@ class RelayOutputs {
   /// It names no channel at which an output fails, since any one may be all that terminals hear.
   [[nodiscard]] wire::RelayAnswer answer(Instant now) const {
     return {repeated_, channels_ & outputs_.carried_by_all(now),
-            (ChannelSet::every() - channels_) | outputs_.left_out_by_all()};
+            (ChannelSet::every() - channels_) | outputs_.left_out_by_all(), outputs_.relays()};
   }
   [[nodiscard]] std::uint64_t failed_sends() const { return failed_sends_; }
 
