@@ -1,0 +1,22 @@
+# A rebuild reads the feed's own export with the provider's spellings
+
+**Found by** a model tester, on real processes.
+
+**Promise.** A rebuilt feed holds the records that it was given (docs/operations.md).
+
+**How it showed.** A feed was exported with `kestrel read --all --csv`, and rebuilt from that file and the output of `kestrel schema`. `create` succeeded with no warning.
+
+| The feed was first made with | Before | After |
+|---|---|---|
+| `--no-value 0` | A volume of 0, which a publisher had written | No value |
+| `--trim` | A text with spaces around it | The text without them |
+| `--decimal-mark ,`, and the export's columns `dropped_on` and `present` were cut off | A price of 1.250 | 1250.000, in 0.5.0 too |
+| Any options | The text `="007"` | `007` |
+
+With `--only-these-options` the price stayed 1.250. A dry run of `load` with the export planned the same changes, except that it refused the price as doubtful.
+
+**Cause.** The schema remembers the options of the first file, and every later draft follows them. `create` knows an export by its column `dropped_on`, but only after it has read it.
+
+**Fix.** None yet. An export should be read with no remembered option.
+
+**Test.** `test_a_rebuild_from_an_export_keeps_every_value`, expected to fail.
