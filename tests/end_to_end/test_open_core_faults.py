@@ -1,0 +1,112 @@
+"""Open faults of the servers, as strict expected failures. Each has a file in journal/bugs."""
+
+import contextlib
+import datetime
+import signal
+import time
+import tomllib
+
+import pytest
+import redis
+
+from air_decoder import Seat, packets_of
+from harness import kestrel, wait_until
+from server_rig import answered, standbys
+from terminal_daemon import Daemon
+from test_known_faults import known_fault
+from test_seats import install, seats
+from test_server_machine_faults import with_wall_clock
+
+
+def restart_with_clocks(feed, folder, shift=None):
+    """Restarts every server with its wall clock off by `shift`, or with the true clock."""
+    for server in feed.servers:
+        if server.running():
+            server.stop()
+    (folder / "offset").write_text(f"{shift}\n")
+    for server in feed.servers:
+        server.start(*(with_wall_clock(folder / "offset") if shift else ()))
+    first = feed.broadcaster().status()["version"]
+    wait_until(lambda: feed.broadcaster().status()["version"] > first, "a version under these clocks")
+
+
+def write(server, key, volume):
+    def is_acknowledged():
+        try:
+            return server.redis().hset(key, "volume", volume) == 0
+        except redis.RedisError:
+            return False
+
+    wait_until(is_acknowledged, f"a write to {server.name}")
+
+
+def sell(feed, folder, numbers, days):
+    last_day = datetime.date.today() + datetime.timedelta(days=days)
+    (folder / "seats.csv").write_text(
+        "seat,channels,last_day\n" + "".join(f"{n},*,{last_day}\n" for n in numbers)
+    )
+    seats(feed, "apply", folder / "seats.csv")
+
+
+@known_fault("a server measures its pause by the stamps, which stall after the feed clock is set back")
+def test_a_write_that_waited_out_a_pause_is_refused_after_the_clocks_were_ahead(make_feed, tmp_path):
+    feed = make_feed(servers=3, start=False)
+    restart_with_clocks(feed, tmp_path, "+1h")
+    restart_with_clocks(feed, tmp_path)
+    for server in feed.servers:
+        write(server, "K0001", 0)
+    paused, other = standbys(feed)
+    connection = paused.redis().connection_pool.get_connection("HSET")
+    paused.process.send_signal(signal.SIGSTOP)
+    wait_until(lambda: not paused.status(), "the pause")
+    connection.send_packed_command([b"HGET K0002 volume\r\nHSET K0001 volume 1\r\n"])
+    for _ in range(50):
+        write(other, "K0001", 2)
+        time.sleep(0.1)
+    paused.process.send_signal(signal.SIGCONT)
+    for _ in range(2):
+        with contextlib.suppress(redis.RedisError):
+            connection.read_response()
+    if int(answered(lambda: other.redis().hget("K0001", "volume"))) != 2:
+        pytest.fail("a write from 5 s earlier undid an acknowledged one")
+
+
+@known_fault("seats that a fast clock has ended wait for a turn of all seats, and publishing does not")
+def test_paying_seats_read_a_write_after_the_clock_was_past_their_last_day(make_feed, tmp_path):
+    feed = make_feed("--encrypted", rate=1_000_000)
+    sell(feed, tmp_path, range(1, 200_000, 2), days=10)
+    # These are half a turn apart, so at most one is lucky.
+    files = [install(feed, tmp_path, seat) for seat in (50_001, 150_001)]
+    with Daemon(feed, tmp_path / "one", files[0]) as one, Daemon(feed, tmp_path / "two", files[1]) as two:
+
+        def all_say(name, value):
+            return all(daemon.call("/v1/status")[1].get(name) == value for daemon in (one, two))
+
+        wait_until(lambda: all_say("state", "live"), "the first answers")
+        restart_with_clocks(feed, tmp_path, "+30d")
+        time.sleep(5)
+        wait_until(lambda: all_say("state", "stale"), "the wrong clock to show")
+        restart_with_clocks(feed, tmp_path)
+        write(feed.servers[0], "K0001", 7)
+        for daemon in (one, two):
+            status, reply = daemon.call("/v1/read?timeout_ms=20000", {"keys": ["K0001"]})
+            if reply.get("cause") == "not_entitled":
+                pytest.fail(f"20 s after a write was acknowledged, {reply['reason']}")
+            assert status == 200, reply
+
+
+@known_fault("the seats follow the feed clock's day backwards too")
+def test_a_seat_past_its_last_day_gets_no_key_from_a_slow_clock(make_feed, tmp_path):
+    feed = make_feed("--encrypted")
+    sell(feed, tmp_path, [2], days=-3)
+    config = install(feed, tmp_path, 2)
+    feed_id = int(tomllib.loads(feed.terminal_config.read_text())["feed_id"], 16)
+
+    def opens_the_air(name):
+        kestrel("inspect", "--config", config, "--seconds", 6, "--record", tmp_path / name, check=False)
+        return bool(Seat(tmp_path / "2/seat.key").open(packets_of(tmp_path / name), feed_id))
+
+    assert not opens_the_air("before")
+    restart_with_clocks(feed, tmp_path, "-10d")
+    if opens_the_air("after"):
+        pytest.fail("a seat that ended days ago deciphers the air")
