@@ -1,0 +1,17 @@
+# A stream of refused batches starved a Python publisher's good ones
+
+**Found by** a model tester, on real processes.
+
+**How it showed.** A publisher with `--may-list false` sent 2,000 ticks a second, a tenth of them for a key that was not
+listed. After 30 s the price on air of a listed key was 29.4 s old, in an answer of age 0.01 s that named no silent
+publisher. With no such ticks it was current. With a hundredth, it was current at 40 Mbit/s and 24.4 s old at 2 Mbit/s.
+
+**Cause.** A refusal leaves a hole, so `Publisher._converse` reads the error of every later batch, and sends them all
+again. Only errors of queued commands are noted on the way, and the broadcaster judges no batch behind a hole. So each
+of its refusals takes a round of its own. With 4,096 batches unanswered there were about four rounds a second, so the
+backlog keeps itself going.
+
+**Fix.** None has been tried.
+
+**Test.** `test_refused_ticks_do_not_hold_up_the_others_one_by_one` in `tests/end_to_end/test_open_connector_faults.py`
+is an expected failure.
