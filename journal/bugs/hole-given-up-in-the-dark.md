@@ -20,7 +20,7 @@ In 192 simulated fades of 50 to 95%, for 26 or 40 s, the third version gave up a
 The fourth [held a terminal that lost a report only now and then](replay-awaited-through-short-fades.md).
 
 **Cost.** A terminal in heavy loss of its own waits longer for a replay that may not cover its hole, but only while the monitors miss reports too.
-If it loses a report in every second, that is a minute or more in place of 12 s. With deaf monitors, a link that delivers every 0.35, 0.5 or 1 s answers after 17, 23 or 44 s. A fade that lets some reports through for minutes still outlasts the wait.
+If it loses a report in every second, that is a minute or more in place of 12 s. With deaf monitors, a link that delivers every 0.35, 0.5 or 1 s answers after 17, 23 or 44 s. A fade that lets some reports through for minutes [still outlasts the wait](hole-given-up-in-a-long-fade.md).
 
 **Tests.** `BunchedLink.AHoleThatNoReplayCoversIsGivenUpThoughTheMonitorsStayDeaf`, `FadingUplink.CostsNoneThoughItOutlastsManyTriesOfTheReplay`,
 `Repair.WaitsLongerForAPromisedReplayWhileReportsAreLostButNotForEver`, `BunchedLink.AHoleThatNothingWillFillIsGivenUp`, `FlickeringUplink.CostsATerminalNoReportThatIsSentAgain` and `FadingUplink.CostsATerminalNoReportThatIsSentAgain`.

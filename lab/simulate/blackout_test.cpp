@@ -116,15 +116,21 @@ TEST(FadingUplink, CostsNoneThoughItOutlastsManyTriesOfTheReplay) {
   EXPECT_EQ(story.desk.status(story.now).gaps_abandoned, 0);
 }
 
-TEST(FadingUplink, CostsNoneThoughItLastsForMinutes) {
-  Story story;
-  story.await_answer(15s);
-  story.run(3s);
-  for (Troubles& machine : story.exchange.cluster().machines) machine.uplink_loss = 0.75;
-  story.run(5min);
-  for (Troubles& machine : story.exchange.cluster().machines) machine.uplink_loss = 0;
-  story.await_answer(60s);
-  expect_failure("gaps_abandoned", [&] { EXPECT_EQ(story.desk.status(story.now).gaps_abandoned, 0); });
+TEST(FadingUplink, ThatLastsForMinutesLetsNoWriteBeAcknowledgedThatATerminalCannotShow) {
+  for (const double depth : {0.6, 0.75}) {
+    Story story;
+    story.await_answer(15s);
+    story.run(3s);
+    for (Troubles& machine : story.exchange.cluster().machines) machine.uplink_loss = depth;
+    story.run(5min);
+    for (Troubles& machine : story.exchange.cluster().machines) machine.uplink_loss = 0;
+    const Publishing& publishing = story.exchange.publishing();
+    const Version faded = story.exchange.chronicle().head();
+    for (const Time end = story.now + 60s; publishing.acknowledged() <= faded; story.run(Story::kStep))
+      ASSERT_LT(story.now, end) << depth;
+    const Version acknowledged = publishing.acknowledged();
+    EXPECT_GE(story.await_answer(100ms).version, acknowledged) << depth;
+  }
 }
 
 TEST(BunchedLink, AHoleThatNoReplayCoversIsGivenUpThoughTheMonitorsStayDeaf) {

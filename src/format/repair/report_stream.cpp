@@ -1,6 +1,7 @@
 #include "format/repair/report_stream.h"
 
 #include "base/record/limits.h"
+#include "format/repair/replay_wait.h"
 #include "format/repair/stream_decoder.h"
 #include "format/repair/stream_record.h"
 
@@ -14,8 +15,6 @@ constexpr Duration kLateness = 500ms;
 /// A replay is promised for as long as the monitors are deaf, but this receiver may have had a fade of its
 /// own.
 constexpr Duration kLongestWaitForReplay = kOnAirDeadline + 2s;
-/// The same while reports keep being lost, since each try of a replay may be lost as well.
-constexpr Duration kLongestWaitInLoss = 60s;
 /// Reports that come without a loss for this long show that a replay would have got through.
 constexpr Duration kLeastCalm = 1s;
 

@@ -1,1 +1,1 @@
-kestrel_part(failover LINKS kestrel_sequencer)
+kestrel_part(failover LINKS kestrel_repair kestrel_sequencer)

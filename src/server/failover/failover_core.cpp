@@ -97,6 +97,10 @@ std::optional<sequencer::Watermarks> FailoverCore::beyond_replay() const {
     } else if (heard < base_.version) {
       // No terminal waits for a report from before its lineage.
       lost[channel] = {base_.version, base_.starts_lineage ? 0 : base_.version};
+    } else if (const Version skipped = std::min(heard, links_[channel].maybe_skipped());
+               skipped > watermarks_[channel].given_up) {
+      // The replay goes on, for the terminals that still wait.
+      lost[channel] = {heard, skipped};
     }
   }
   return sequencer::furthest_heard(lost) > 0 ? std::optional(lost) : std::nullopt;

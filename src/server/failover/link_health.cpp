@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "format/repair/replay_wait.h"
 #include "server/sequencer/timing.h"
 
 namespace kestrel::failover {
@@ -36,6 +37,10 @@ void LinkHealth::committed(const Report& report, bool fresh, Instant now) {
 }
 
 void LinkHealth::heard(const sequencer::DeliveryWatermark& watermark, Version newest, Instant now) {
+  // A terminal may have met the hole earlier than the monitors, and gets the replay later.
+  if (now - stuck_since_.value_or(now) > repair::kLongestWaitInLoss - kOnAirDeadline)
+    maybe_skipped_ = newest_;
+  if (watermark.heard > heard_) stuck_since_.reset();
   if (watermark.heard > heard_ && watermark.heard > watermark.given_up) {
     progress_ = news_ = now;
     fruitless_epochs_ = 0;
@@ -48,6 +53,7 @@ void LinkHealth::heard(const sequencer::DeliveryWatermark& watermark, Version ne
   heard_ = std::max(heard_, watermark.heard);
   newest_ = std::max(newest_, newest);
   if (newest_ <= heard_ + 1) mending_since_.reset();
+  if (newest_ > heard_ + 1 && !stuck_since_) stuck_since_ = now;
   while (!reports_.empty() && reports_.front().version + sequencer::kReplayMargin <= heard_)
     reports_.pop_front();
 }

@@ -52,6 +52,8 @@ class LinkHealth {
   [[nodiscard]] Version replay_after(Version heard) const;
   /// The newest report that may soon be impossible to replay at `time`, or zero.
   [[nodiscard]] Version too_old(FeedTime time) const;
+  /// Terminals may have stopped waiting for reports up to this one, and would then ignore their replay.
+  [[nodiscard]] Version maybe_skipped() const { return maybe_skipped_; }
 
  private:
   struct Kept : Report {
@@ -79,6 +81,9 @@ class LinkHealth {
   Version newest_ = 0;
   Instant progress_;  ///< When `heard_` last rose.
   Instant news_;      ///< When either did.
+  std::optional<Instant>
+      stuck_since_;  ///< Since then, reports beyond the oldest unheard one have been heard.
+  Version maybe_skipped_ = 0;
   Instant sending_from_;
   Instant replayed_at_;
   std::optional<Instant> mending_since_;  ///< The first replay since the monitors last had no hole.
