@@ -3,12 +3,15 @@
 import contextlib
 import json
 import os
+import shutil
+import signal
 import subprocess
 
 import pytest
 import redis
 
-from harness import KESTREL, kestrel, wait_until
+from harness import KESTREL, RECORDS, kestrel, wait_until
+from rig.programs import running
 from terminal_daemon import Daemon
 from test_known_faults import known_fault
 from test_seats import await_reading, install, reading, seats, write_list
@@ -103,3 +106,110 @@ def test_a_rebuild_from_an_export_keeps_every_value(make_feed, tmp_path):
     if volume is None:
         pytest.fail("the acknowledged value is gone")
     assert volume == "0"
+
+
+@known_fault("a roll ends every unfinished roll of its source, whichever keys that had")
+def test_a_roll_leaves_another_publishers_roll_unfinished(make_feed, tmp_path):
+    others = RECORDS.replace("\nK", "\nFX:")
+    feed = make_feed("--publisher", "shares,fx", records=RECORDS + others.partition("\n")[2], rate=500_000)
+    server, config = feed.servers[0], feed.servers[0].config
+    command(server, "publisher", "set", "fx", "--key-prefixes", "FX:")
+    client = server.redis(username="fx", password=(feed.folder / "fx.credential").read_text().strip())
+    (tmp_path / "fx.csv").write_text(others.replace(".25,", ".30,"))
+    (tmp_path / "shares.csv").write_text(RECORDS)
+    slowly = ["--replace", "--air-percent", "1", "--publisher", "fx", "--config", config]
+    with running(KESTREL, "load", tmp_path / "fx.csv", *slowly):
+        wait_until(lambda: client.execute_command("KESTREL.LOADS"), "the first part")
+    command(server, "load", tmp_path / "shares.csv", "--replace", "--publisher", "shares")
+    answer = kestrel("read", "FX:0001", "FX:1000", "--config", feed.terminal_config).stdout
+    assert "1.30" in answer and "1000.25" in answer
+    if "MAY MIX" not in answer:
+        pytest.fail("the answer mixes two days, and does not say so")
+
+
+@known_fault("a restore announces its settings' servers before it looks at --dry-run")
+def test_a_dry_run_gives_no_server_another_list(make_feed, tmp_path):
+    feed = make_feed(servers=3)
+    first, _, third = feed.servers
+    command(first, "backup", tmp_path / "backup")
+    moved = first.config.read_text().replace(f"port = {third.port}", f"port = {third.port + 10}")
+    (planned := first.bundle / "planned.toml").write_text("servers_revision = 1\n" + moved)
+    kestrel("restore", tmp_path / "backup", "--dry-run", "--confirm-off", third.name, "--config", planned)
+    for server in feed.servers[1:]:
+        server.kill()
+    wait_until(lambda: "no quorum" in first.status().get("log", {}).get("member", ""), "the quorum's loss")
+    if f":{third.port + 10}" in command(first, "server", "list").stdout:
+        pytest.fail("the server has taken the dry run's list")
+
+
+@known_fault("a reunion checks only the survivor's signing key")
+def test_a_reunion_with_servers_whose_key_is_retired_leaves_the_feed_running(make_feed, tmp_path):
+    feed = make_feed("--sites", "A,A,B", servers=3)
+    *lost, survivor = feed.servers
+    for server in lost:
+        server.kill()
+    command(survivor, "survive", "--confirm-off", "s1,s2")
+    kestrel("rotate-key", "--root", feed.folder / "root.key", "--out", tmp_path / "key")
+    change_key(survivor, tmp_path / "key", 2)
+    for server in lost:
+        shutil.rmtree(server.data)
+    feed.start_around(survivor)
+    done = command(survivor, "reunite", check=False)
+    if "The new lineage is" in done.stdout:
+        wait_until(lambda: all("retired" in each.status().get("refusing", "") for each in lost), "refusals")
+        if not any(accepts(survivor) for _ in range(3)):
+            pytest.fail("publishing has stopped")
+    wait_until(lambda: accepts(survivor), "a write")
+
+
+@known_fault("`seats encrypt` does not wait for the secrets that a restore drew")
+def test_a_prepared_feed_is_encrypted_without_a_gap_after_a_restore(make_feed, tmp_path):
+    feed = make_feed()
+    server, listed = feed.servers[0], write_list(tmp_path, dict.fromkeys(range(1, 80_000, 2), "*"))
+    seats(feed, "prepare", "--root", feed.folder / "root.key")
+    seats(feed, "apply", listed)
+    command(server, "backup", tmp_path / "backup")
+    command(server, "restore", tmp_path / "backup", "--seats", listed)
+    seats(feed, "encrypt")
+    try:
+        server.redis().hset("K0001", "volume", 7)
+    except redis.ResponseError as error:
+        assert "keys have yet to air" in str(error)
+        pytest.fail("the air is encrypted with keys that the seats lack")
+
+
+@known_fault("a file with no key of the feed is taken for one that confirms its values")
+def test_a_file_with_no_key_of_the_feed_ends_no_silence(make_feed, tmp_path):
+    feed = make_feed("--publisher", "closes")
+    server, file, source = feed.servers[0], tmp_path / "closes.csv", tmp_path / "closes.toml"
+    file.write_text("symbol,last\nK0001.O,9.00\nK0002.O,8.00\n")
+    terms = ["--name", "closes", "--role", "updates", "--publisher", "closes"]
+    source.write_text(command(server, "source", "draft", file, *terms).stdout)
+    command(server, "source", "apply", source, "--publisher", "closes")
+    command(server, "backup", tmp_path / "backup")
+    command(server, "restore", tmp_path / "backup", "--publishers", "closes")
+    assert "silent: closes" in kestrel("read", "K0001", "--config", feed.terminal_config).stdout
+    command(server, "load", file, "--publisher", "closes", check=False)
+    if "silent: closes" not in kestrel("read", "K0001", "--config", feed.terminal_config).stdout:
+        pytest.fail("the restored price looks fresh")
+
+
+@known_fault("a rebuild takes the serial in use from root.key alone")
+def test_a_rebuild_beside_the_old_bundles_makes_no_retired_key(make_feed, tmp_path):
+    first = make_feed()
+    server, offline = first.servers[0], shutil.copy(first.folder / "root.key", tmp_path)
+    for name in ("second", "third"):
+        kestrel("rotate-key", "--root", offline, "--out", tmp_path / name)
+    change_key(server, tmp_path / "third", 3)
+    assert "1.25" in kestrel("read", "K0001", "--config", first.terminal_config).stdout
+    first.kill()
+    feed = make_feed("--root", first.folder / "root.key")
+    wait_until(lambda: accepts(feed.servers[0]), "a write")
+    if feed.broadcaster().status()["air"]["key_serial"] < 3:
+        pytest.fail("the write is acknowledged under a key that the terminal refuses")
+
+
+def change_key(server, file, serial):
+    shutil.copy(file, server.bundle / "signing.key")
+    server.process.send_signal(signal.SIGHUP)
+    wait_until(lambda: server.status().get("air", {}).get("key_serial") == serial, "the new key")
