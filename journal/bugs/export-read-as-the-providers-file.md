@@ -13,6 +13,7 @@
 | `--decimal-mark ,`, and the export's columns `dropped_on` and `present` were cut off | A price of 1.250 | 1250.000, in 0.5.0 too |
 | Any options | The text `="007"` | `007` |
 
+A last record with the key `Total` and one number was taken for a trailer and left out, with a note.
 With `--only-these-options` the price stayed 1.250. A dry run of `load` with the export planned the same changes, except that it refused the price as doubtful.
 
 **Cause.** The schema remembers the options of the first file, and every later draft follows them. `create` knows an export by its column `dropped_on`, but only after it has read it.

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -16,6 +17,9 @@ from terminal_daemon import Daemon
 from test_known_faults import known_fault
 from test_seats import await_reading, install, reading, seats, write_list
 from test_upkeep_faults import command
+
+# A split lasts for as long as these packets are dropped, as one of a large market would.
+NEW_GROUP = "ip daddr 239.255.78.1"
 
 
 def restore_beside_a_limited_seat(feed, backup, folder):
@@ -52,23 +56,22 @@ def test_a_backup_from_before_a_rebuild_gives_no_seat_the_keys_that_it_moved(mak
 def test_a_backup_from_the_middle_of_a_split_gives_no_seat_its_keys(make_feed, tmp_path):
     feed = make_feed("--encrypted")
     server = feed.servers[0]
-    with unheard("239.255.78.1"):
+    with dropping(NEW_GROUP):
         command(server, "add-channel", "options", "K02", "K03", "--no-wait")
         command(server, "backup", tmp_path / "backup")
     command(server, "add-channel", "options", "K02", "K03")
-    with unheard("239.255.78.1"):
+    with dropping(NEW_GROUP):
         restore_beside_a_limited_seat(feed, tmp_path / "backup", tmp_path)
 
 
 @contextlib.contextmanager
-def unheard(group):
-    """A split lasts for as long as its group is dropped, as one of a large market would."""
-    chain = f"chain drops {{ type filter hook input priority 0; ip daddr {group} drop; }}"
-    subprocess.run(["nft", "-f", "-"], input=f"table ip split {{\n{chain}\n}}\n", text=True, check=True)
+def dropping(packets):
+    chain = f"chain drops {{ type filter hook input priority 0; {packets} drop; }}"
+    subprocess.run(["nft", "-f", "-"], input=f"table ip operator {{\n{chain}\n}}\n", text=True, check=True)
     try:
         yield
     finally:
-        subprocess.run(["nft", "delete", "table", "ip", "split"], check=True)
+        subprocess.run(["nft", "delete", "table", "ip", "operator"], check=True)
 
 
 @known_fault("a restore asks for the publishers long before it stops the feed")
@@ -213,3 +216,46 @@ def change_key(server, file, serial):
     shutil.copy(file, server.bundle / "signing.key")
     server.process.send_signal(signal.SIGHUP)
     wait_until(lambda: server.status().get("air", {}).get("key_serial") == serial, "the new key")
+
+
+@known_fault("servers check their callers only once their list has changed")
+def test_a_rebuild_with_the_first_servers_lets_no_removed_one_back_in(make_feed, tmp_path):
+    first = make_feed("--tls", "--hosts", "127.0.0.1,127.0.0.2,127.0.0.3", servers=3)
+    server = first.servers[0]
+    command(server, "server", "add", "s4", "--host", "127.0.0.4", "--out", tmp_path / "s4")
+    command(server, "server", "remove", "s4")
+    backup = ["backup", tmp_path / "backup", "--config", tmp_path / "s4/server.toml"]
+    assert "no longer among" in kestrel(*backup, check=False).stderr
+    first.kill()
+    (tmp_path / "feed.toml").write_text(server.config.read_text().partition("same on every server.")[2])
+    make_feed("--root", first.folder / "root.key", "--config", tmp_path / "feed.toml")
+    if kestrel(*backup, check=False).returncode == 0:
+        pytest.fail("the removed server's bundle has taken a backup")
+
+
+@known_fault("the discards mix the log that was given up with that of a restore which never went on")
+def test_a_repeated_restore_leaves_a_way_back_on_every_server(make_feed, tmp_path):
+    feed = make_feed(servers=3)
+    first = feed.servers[0]
+    saved = re.search(r"at version \d+", command(first, "backup", tmp_path / "backup").stdout)[0]
+    for server in feed.servers:
+        wait_until(lambda: accepts(server) and server.redis().hget("K0001", "volume"), "a write")
+
+    def has_stalled(restores):
+        logs = [each.log.read_text().split("restored to version") for each in feed.servers]
+        return all(len(log) > restores for log in logs) and any("majority to join" in log[-1] for log in logs)
+
+    with dropping("tcp dport { %s }" % ", ".join(str(each.port + 3) for each in feed.servers)):
+        for count in (1, 2):
+            with running(KESTREL, "restore", tmp_path / "backup", "--config", first.config):
+                wait_until(lambda: has_stalled(count), "a restored log that nobody can join")
+    feed.wait_until_healthy()
+    feed.kill()
+    for server in feed.servers:
+        for part in ("log", "checkpoints"):
+            shutil.rmtree(server.data / part)
+            (min(server.data.glob("discarded/*")) / part).rename(server.data / part)
+        found = command(server, "recover", check=False).stdout
+        if f"{saved}," in found:
+            pytest.fail(f"the way back on {server.name} leads to the backup")
+        assert "--accept-loss-after" in found
