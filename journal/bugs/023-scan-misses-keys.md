@@ -10,17 +10,16 @@ clients hold it as a double.
 
 **On the way.** The first fix went on from the lower of the remembered key and the one in the slot. That left a walk that
 changed server at just that call. Adding the version to the hash would have made a wrong match likelier.
+The second made a cursor of an id and 25 bits of the version, counted from a place of each lineage's own. One from before a restore was then
+believed whenever it fell among the versions since the server's start, and one that was 18 hours old could be too.
 
-**Fix.** A cursor is an id and the version at which it was given out. The store notes when it last filled each slot, so a server
-resumes only if the slot has held one record ever since. The notes are not saved: a server whose checkpoint is newer than the
-cursor starts the walk again, once.
+**Fix.** A cursor is an id and a quarter of a second of the feed's time. It names the record that the slot held when that tick began. The store notes when it
+last filled each slot, and each server notes the first version of each tick that it has seen begin. So a server resumes only if the slot has held one record ever since.
+A history that was lost had other times. A record that is newer than its tick gets a random cursor, which only its own server remembers. Any other starts the walk again.
 
-**Cost.** Up to 8 bytes for each record of a page that has had a listing. A walk starts again after a new lineage. The version has
-28 bits, so a cursor is good for 77 days. One of another lineage counts from another place, and is believed only if it chances
-to fall among the versions since the server loaded its checkpoint.
+**Cost.** Up to 8 bytes for each record of a page that has had a listing, and 4.4 MB for 19 hours of ticks, by calculation.
 
-**What is left.** That chance remains, as the expected failure `Scanner.BelievesNoCursorOfAnotherLineage` shows. A cursor's 53 bits have no room for a lineage, and a walk
-that believed only remembered cursors would never end if it changed server at each call.
+**What is left.** Some clients hold a cursor in 53 bits, so ticks come round after 48 days. Two histories share times only if all the servers' clocks were ahead in the first.
 
-**Tests.** `Scanner.MissesNoneWhenAKeyWithTheSameHashTakesTheCursorsSlot`, `MissesNoneWhenThatHappensAndTheWalkChangesServer` and
+**Tests.** `Scanner.BelievesNoCursorOfAnotherLineage`, `TellsApartTwoRecordsThatHeldOneSlotInOneTick`, `MissesNoneWhenAKeyWithTheSameHashTakesTheCursorsSlot` and
 `GoesOnFromAnotherServersCursorOnlyIfItKnowsWhatTheSlotHeld`. `WideHostileFeed` scans across servers under churn.

@@ -128,12 +128,12 @@ class RovingScan {
 
   void call() {
     const std::size_t server = dice_.below(exchange_.cluster().servers.size());
-    const store::Store& store =
-        exchange_.cluster().servers[server]->parts().state_machine.store()[kRestChannel];
+    const engine::StateMachine& state = exchange_.cluster().servers[server]->parts().state_machine;
+    const store::Store& store = state.store()[kRestChannel];
     if (store.version() < version_) return;  // A read waits until its server has caught up.
     version_ = store.version();
     request_.count = dice_.pick<std::size_t>({1, 100, 1000, resp::kMaxScanCount});
-    const resp::ScanResult result = scanners_[server].scan(store, request_);
+    const resp::ScanResult result = scanners_[server].scan(store, request_, state.ticks());
     seen_.insert(result.keys.begin(), result.keys.end());
     request_.cursor = result.cursor;
     if (result.cursor != 0) return;

@@ -46,6 +46,8 @@ class ScratchTree:
     def run_test(self, bug: Bug) -> "subprocess.CompletedProcess[str]":
         """Builds the bug's test and runs it."""
         programs = ["kestrel", "kestrel_python"] if bug.end_to_end else [self._program_with(bug.test_file())]
+        if "rig.sites" in (self.folder / bug.test_file()).read_text():
+            programs.append("kestrel-lab")
         self._run("ninja", "-C", self.build, f"-j{self.jobs}", *programs, allowed=[0])
         if bug.end_to_end:
             test = [f"{bug.test_file()}::{bug.test}", f"--basetemp={self.build / 'pytest'}"]

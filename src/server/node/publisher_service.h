@@ -19,7 +19,7 @@ class PublisherService final : public resp::FeedService {
   std::unique_ptr<resp::PublishStream> open_stream(publishers::ClosedTest closed) override;
   void read(std::function<void(const store::ChannelStores*)> reader) override;
   [[nodiscard]] const loads::LoadState& loads() const override { return node_.state_machine.loads(); }
-  [[nodiscard]] Lineage lineage() const override { return node_.state_machine.lineage(); }
+  [[nodiscard]] const store::VersionTicks& ticks() const override { return node_.state_machine.ticks(); }
   void show_life(Batch ping) override;
 
  private:

@@ -9,6 +9,7 @@
 #include "server/loads/load_state.h"
 #include "server/publishers/receipt.h"
 #include "server/store/channel_stores.h"
+#include "server/store/version_ticks.h"
 
 namespace kestrel::resp {
 
@@ -48,8 +49,8 @@ class FeedService {
   virtual void read(std::function<void(const store::ChannelStores*)> reader) = 0;
   /// Only for a `reader` that has been given a store, during its call. It is of the same version.
   [[nodiscard]] virtual const loads::LoadState& loads() const = 0;
-  /// The same for that version's lineage.
-  [[nodiscard]] virtual Lineage lineage() const = 0;
+  /// The same for the ticks up to that version.
+  [[nodiscard]] virtual const store::VersionTicks& ticks() const = 0;
   /// Offers a PING ALIVE to the log. Nobody waits for the outcome.
   virtual void show_life(Batch ping) = 0;
 };

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <random>
 
 #include "base/record/text.h"
 #include "server/resp/glob.h"
@@ -10,17 +11,27 @@
 namespace kestrel::resp {
 namespace {
 
-/// With the id and the channel above them, cursors stay below 2^53 up to 13 million records in a channel:
-/// some clients hold them as doubles.
-constexpr unsigned kStampBits = 25;
-constexpr std::uint64_t kStamps = std::uint64_t{1} << kStampBits;
+constexpr std::uint64_t kTicks = store::VersionTicks::kCount;
+/// Cursors from here to twice this mean nothing to another server. Some clients hold them as doubles.
+constexpr std::uint64_t kFirstPrivateCursor = std::uint64_t{1} << 52U;
 constexpr std::size_t kRememberedCursors = 16'384;
 
-/// It comes round after 33 million versions. Each lineage counts from a place of its own, since a restore
-/// gives the same versions to other records.
-std::uint64_t stamp_of(Version version, Lineage lineage) {
-  constexpr std::uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
-  return (version + (lineage * kGoldenRatio >> (64 - kStampBits))) % kStamps;
+std::uint64_t private_cursor() {
+  std::random_device source;
+  return std::uniform_int_distribution<std::uint64_t>(kFirstPrivateCursor,
+                                                      2 * kFirstPrivateCursor - 1)(source);
+}
+
+/// The key of the record that has been at the cursor's place since its tick began, if that is known.
+std::optional<std::string> key_named_by(std::uint64_t cursor, const store::ChannelStores& store,
+                                        const store::VersionTicks& ticks) {
+  if (cursor < kTicks || cursor >= kFirstPrivateCursor) return std::nullopt;
+  const std::uint64_t place = cursor / kTicks - 1;
+  const auto channel = static_cast<ChannelIndex>(place % kMaxChannels);
+  const auto id = static_cast<RecordId>(place / kMaxChannels);
+  const std::optional<Version> since = ticks.first_version_of(static_cast<std::uint32_t>(cursor % kTicks));
+  if (!since || !store.channels().has(channel) || !store[channel].held_since(id, *since)) return std::nullopt;
+  return std::string(store[channel].peek(page_of(id))->key(slot_of(id)));
 }
 
 /// The keys of the page that are within `range`, in order, with their slots.
@@ -59,9 +70,10 @@ ScanRequest parse_scan(Words words) {
   return request;
 }
 
-ScanResult Scanner::scan(const store::ChannelStores& store, const ScanRequest& request, Lineage lineage) {
+ScanResult Scanner::scan(const store::ChannelStores& store, const ScanRequest& request,
+                         const store::VersionTicks& ticks) {
   const std::string_view prefix = glob_prefix(request.pattern);
-  std::optional<std::string> from = std::max(resume_key(store, request.cursor, lineage), std::string(prefix));
+  std::optional<std::string> from = std::max(resume_key(store, request.cursor, ticks), std::string(prefix));
   const Glob glob(request.pattern);
   ScanResult result;
   for (std::size_t left = request.count; from && request.wants_hashes;) {
@@ -73,7 +85,8 @@ ScanResult Scanner::scan(const store::ChannelStores& store, const ScanRequest& r
       if (!key.starts_with(prefix)) return result;
       if (left-- == 0) {
         const std::uint64_t place = std::uint64_t{record_id(number, slot)} * kMaxChannels + channel;
-        result.cursor = (place + 1) * kStamps + stamp_of(store.version(), lineage);
+        result.cursor = (place + 1) * kTicks + ticks.latest();
+        if (!key_named_by(result.cursor, store, ticks)) result.cursor = private_cursor();
         remember(result.cursor, key);
         return result;
       }
@@ -84,16 +97,9 @@ ScanResult Scanner::scan(const store::ChannelStores& store, const ScanRequest& r
   return result;
 }
 
-std::string Scanner::resume_key(const store::ChannelStores& store, std::uint64_t cursor, Lineage lineage) {
-  if (cursor == 0) return {};
-  const std::uint64_t place = cursor / kStamps - 1;
-  const Version age = (stamp_of(store.version(), lineage) - cursor) % kStamps;
-  const auto channel = static_cast<ChannelIndex>(place % kMaxChannels);
-  if (store.channels().has(channel) && place / kMaxChannels <= UINT32_MAX && age <= store.version()) {
-    const auto id = static_cast<RecordId>(place / kMaxChannels);
-    if (store[channel].held_since(id, store.version() - age))
-      return std::string(store[channel].peek(page_of(id))->key(slot_of(id)));
-  }
+std::string Scanner::resume_key(const store::ChannelStores& store, std::uint64_t cursor,
+                                const store::VersionTicks& ticks) {
+  if (std::optional<std::string> key = key_named_by(cursor, store, ticks)) return *std::move(key);
   const std::scoped_lock lock(mutex_);
   const auto known = keys_by_cursor_.find(cursor);
   return known == keys_by_cursor_.end() ? "" : known->second;

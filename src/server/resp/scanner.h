@@ -7,6 +7,7 @@
 
 #include "server/resp/request_parser.h"
 #include "server/store/channel_stores.h"
+#include "server/store/version_ticks.h"
 
 namespace kestrel::resp {
 
@@ -26,15 +27,17 @@ struct ScanResult {
 };
 
 /// A walk returns every key that is listed throughout it, however records move between pages. A cursor names
-/// the next key by its id and the version, so any server can resume from it. If that record has since moved
-/// or gone, the scanner remembers the key. If it does not, the walk starts again, which repeats keys but
-/// misses none. Safe to call from any thread.
+/// the next key by its id and a tick, so any server can resume from it. If that record is newer, or has since
+/// moved or gone, the scanner remembers the key. If it does not, the walk starts again, which repeats keys
+/// but misses none. Safe to call from any thread.
 class Scanner {
  public:
-  ScanResult scan(const store::ChannelStores& store, const ScanRequest& request, Lineage lineage = 0);
+  ScanResult scan(const store::ChannelStores& store, const ScanRequest& request,
+                  const store::VersionTicks& ticks);
 
  private:
-  std::string resume_key(const store::ChannelStores& store, std::uint64_t cursor, Lineage lineage);
+  std::string resume_key(const store::ChannelStores& store, std::uint64_t cursor,
+                         const store::VersionTicks& ticks);
   void remember(std::uint64_t cursor, std::string_view key);
 
   std::mutex mutex_;

@@ -35,7 +35,7 @@ Pipeline::Survey survey_for(Verb verb, Words words, const ListenerState& shared,
     return [](const store::ChannelStores& store) { return fmt::format(":{}\r\n", store.record_count()); };
   return [&feed = shared.feed, scanner = shared.scanner,
           request = parse_scan(words)](const store::ChannelStores& store) {
-    const ScanResult found = scanner->scan(store, request, feed.lineage());
+    const ScanResult found = scanner->scan(store, request, feed.ticks());
     std::string text;
     RespWriter out(text);
     out.array(2);

@@ -25,7 +25,7 @@ struct Publishing : testing::Test {
 
 TEST(Reading, AReadThatFailsIsRefusedAndTheNextIsAnswered) {
   struct FailingFeed : ManualFeed {
-    [[nodiscard]] Lineage lineage() const override { throw std::bad_alloc(); }
+    [[nodiscard]] const store::VersionTicks& ticks() const override { throw std::bad_alloc(); }
   } feed;
   ListenerState shared{.feed = feed};
   Session session(shared, [] {});

@@ -31,7 +31,7 @@ class ManualFeed : public FeedService {
     readers.push_back(std::move(reader));
   }
   [[nodiscard]] const loads::LoadState& loads() const override { return load_state; }
-  [[nodiscard]] Lineage lineage() const override { return 1; }
+  [[nodiscard]] const store::VersionTicks& ticks() const override { return no_ticks; }
   void show_life(Batch ping) override { pings.push_back(std::move(ping)); }
 
   /// Makes one version of the waiting batches. Any in `outcomes` meet those instead, oldest first.
@@ -82,6 +82,7 @@ class ManualFeed : public FeedService {
   bool starting = false;
   bool vouches = true;
   loads::LoadState load_state;
+  store::VersionTicks no_ticks;
 
  private:
   class Stream : public PublishStream {
