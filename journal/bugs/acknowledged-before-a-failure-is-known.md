@@ -1,12 +1,25 @@
-# Writes are acknowledged before a failure is known, or beside a failed relay (open)
+# Writes were acknowledged before a relay's failure was known
 
-**Found by** a model tester of [failing destinations](../failing-destinations.md). Writes are acknowledged for 1.2 s after the only relay hangs, and for up
-to about 5 s after its path turns lossy, by the code's own spans. With several relays they are acknowledged for as long as one works.
+**Found by** a model tester of [failing destinations](../failing-destinations.md). Writes were acknowledged for 1.2 s after the only relay hung, and for up
+to about 5 s after its path turned lossy, by the code's own spans.
 
-**Cause.** Evidence about earlier air vouches for the next packet, and any one destination vouches for its channels.
+**Cause.** Evidence about earlier air vouched for the next packet.
 
-**Fix.** None was built. Holding each receipt until a relay has answered for its version would close the first, at the price of a round trip
-to the relay in every acknowledgement. Demanding every destination would close the second, and let any one site stop publishing for all.
-The terminals concerned have no signal, and say that they are stale.
+**Fix.** A relay's answer names the last datagram that it has repeated. Where only relays carry a channel, the monitors get each datagram once one of them has answered
+for it, and never get a stretch of which under half was repeated. Acknowledgements and replays already rest on the monitors, so both now follow what really left the relay.
+While an answer is overdue, the server counts as stranded, so that the monitors' silence causes no handover.
 
-**Tests.** `test_no_write_is_acknowledged_once_the_only_relay_has_hung` and `test_no_write_is_acknowledged_while_one_of_two_sites_is_cut_off` are strict expected failures.
+**Rejected.** A second watermark for receipts would have needed its own place in heartbeats, in replays and in the answer to a retry.
+
+**Cost.** Each acknowledgement waits for a round trip to the nearest relay, and up to about 10 ms more, by the code's own intervals. A relay answers the broadcaster up to 200 times
+a second in place of 20, which is about 90 kbit/s.
+
+**Tests.** `test_no_write_is_acknowledged_once_the_only_relay_has_hung` and `AirForARelay.*`.
+
+## What is open
+
+A relay that feeds a further relay, and a witness, still vouch for later air by what they said of earlier air, for 1 to 5 s. A witness is asked twice a second, so waiting for its word
+would add half a second and the link's delay to every acknowledgement. That was not built.
+
+With several destinations, writes are acknowledged for as long as one works. Demanding all would let any one site stop publishing for every terminal, and would end the use of
+a second relay as a spare. The terminals behind the failed one have no signal, and say that they are stale. `test_no_write_is_acknowledged_while_one_of_two_sites_is_cut_off` is a strict expected failure.

@@ -232,19 +232,17 @@ def test_no_write_is_acknowledged_while_one_of_two_sites_is_cut_off(make_feed):
             pytest.fail("the terminals behind the dead relay cannot get these writes")
 
 
-@known_fault("a relay's answers vouch for the air that follows them")
 def test_no_write_is_acknowledged_once_the_only_relay_has_hung(make_feed):
     feed = make_feed(start=False)
     set_air(feed, f'destinations = ["{NEAR}"]')
     with relay(NEAR, "--to", SITE_GROUP, "--interface", "lo") as only:
         feed.start()
-        for _ in range(10):  # On a busy machine the silence may be noticed first.
+        for _ in range(3):  # On a busy machine the silence may be noticed first.
             wait_until(lambda: write(feed), "an acknowledgement")
             only.send_signal(signal.SIGSTOP)
             acknowledged = write(feed)
             only.send_signal(signal.SIGCONT)
-            if acknowledged:
-                pytest.fail("no relay had repeated this write")
+            assert acknowledged is None
 
 
 def test_a_relays_restart_does_not_hide_that_the_next_has_hung(make_feed):

@@ -8,7 +8,7 @@
 
 namespace kestrel::wire {
 
-inline constexpr Duration kRelayAnswerInterval = std::chrono::milliseconds(50);
+inline constexpr Duration kRelayAnswerInterval = std::chrono::milliseconds(5);
 /// "KRLY", when written.
 inline constexpr std::uint32_t kRelayAnswerMark = 0x594c524b;
 
@@ -32,7 +32,13 @@ struct RelayAnswer {
   ChannelSet channels = ChannelSet::every();  ///< It repeats these, and knows of no failure beyond it.
   ChannelSet left_out;                        ///< By choice, which is no failure.
   FurtherRelays further;
+  std::uint32_t last = 0;  ///< The name of the last datagram among those bytes.
 };
+
+/// A packet begins with its checksum.
+inline std::uint32_t name_for_relays(ByteView datagram) {
+  return datagram.size() < sizeof(std::uint32_t) ? 0 : Reader(datagram).fixed<std::uint32_t>();
+}
 
 inline Bytes write_relay_answer(RelayAnswer answer) {
   Bytes datagram;
@@ -42,6 +48,7 @@ inline Bytes write_relay_answer(RelayAnswer answer) {
   out.fixed(answer.channels.bits());
   out.fixed(answer.left_out.bits());
   answer.further.write(out);
+  out.fixed(answer.last);
   return datagram;
 }
 
@@ -52,7 +59,8 @@ inline std::optional<RelayAnswer> read_relay_answer(ByteView datagram) {
   Reader in(datagram);
   if (in.fixed<std::uint32_t>() != kRelayAnswerMark) return std::nullopt;
   const auto channels = [&] { return ChannelSet::from_bits(in.fixed<std::uint16_t>()); };
-  return RelayAnswer{in.fixed<std::uint64_t>(), channels(), channels(), FurtherRelays::read(in)};
+  return RelayAnswer{in.fixed<std::uint64_t>(), channels(), channels(), FurtherRelays::read(in),
+                     in.fixed<std::uint32_t>()};
 }
 
 }  // namespace kestrel::wire

@@ -17,6 +17,7 @@ void StateMachine::install(checkpoint::Checkpoint checkpoint) {
   {
     const std::scoped_lock lock(store_mutex_);
     state_ = std::move(state);
+    ticks_.note(version(), time());
   }
   base_ = version();
   publish_schema();

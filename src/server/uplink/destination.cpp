@@ -72,6 +72,10 @@ void Destination::count_air(ChannelIndex channel, std::span<const Bytes> datagra
   if (are_keys) loses_keys = now - since.value_or(now) >= kLastingFailure;
 }
 
+bool Destination::passes_on(ChannelIndex channel, Instant now) const {
+  return serves_terminals && !(ChannelSet::every() - health.channels()).has(channel) && !health.loses(now);
+}
+
 ChannelSet Destination::carried(Instant now) const {
   ChannelSet channels;
   for (const ChannelIndex channel : loses_keys || health.failing(now) ? ChannelSet() : health.channels()) {

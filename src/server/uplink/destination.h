@@ -5,6 +5,7 @@
 
 #include "base/os/udp_sender.h"
 #include "server/uplink/destination_health.h"
+#include "server/uplink/unrepeated_air.h"
 
 namespace kestrel::uplink {
 
@@ -20,6 +21,8 @@ struct Destination {
   /// Call after sending one channel's air, of which the kernel `refused` so many datagrams.
   void count_air(ChannelIndex channel, std::span<const Bytes> datagrams, std::uint64_t refused, Instant now);
 
+  /// `channel` may be a number that no channel has, as for keys, which go wherever any channel does.
+  [[nodiscard]] bool passes_on(ChannelIndex channel, Instant now) const;
   /// The channels for which no lasting failure is known.
   [[nodiscard]] ChannelSet carried(Instant now) const;
   [[nodiscard]] std::string explain(Instant now) const;
@@ -29,6 +32,8 @@ struct Destination {
   std::string interface;
   os::UdpSender sender;
   DestinationHealth health;
+  UnrepeatedAir unrepeated;
+  std::optional<wire::RelayAnswer> answer;  ///< The latest since the last review.
   bool serves_terminals = true;
   std::string cause;
   std::string unplugged;  ///< The name of its interface, while that has no carrier.

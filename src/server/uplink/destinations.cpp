@@ -18,6 +18,19 @@ bool names(std::span<const std::string> addresses, const Destination& destinatio
   return std::ranges::count(addresses, destination.address) > 0;
 }
 
+/// A run is of one channel.
+void for_each_run(std::span<const Bytes> datagrams, const auto& visit) {
+  const auto channel_of = [](ByteView datagram) { return wire::channel_of(datagram).value_or(kKeysChannel); };
+  while (!datagrams.empty()) {
+    const ChannelIndex channel = channel_of(datagrams.front());
+    const std::span<const Bytes> run(datagrams.begin(), std::ranges::find_if(datagrams, [&](ByteView next) {
+                                       return channel_of(next) != channel;
+                                     }));
+    visit(channel, run);
+    datagrams = datagrams.subspan(run.size());
+  }
+}
+
 }  // namespace
 
 Destinations::Destinations(std::vector<Destination> destinations, Warn warn)
@@ -69,37 +82,60 @@ void Destinations::rest_with(Destination& refused, bool is_news, Instant now) {
   }
 }
 
-void Destinations::for_each_served(ChannelIndex channel, Instant now,
-                                   const std::function<void(Destination&)>& send) {
-  bool towards_terminals = false;
+void Destinations::air_to(Destination& destination, ChannelIndex channel, std::span<const Bytes> run,
+                          Instant now) {
+  const std::uint64_t failed_before = destination.sender.counters().failed;
+  send_to(destination, run, now);
+  destination.count_air(channel, run, destination.sender.counters().failed - failed_before, now);
+}
+
+void Destinations::send_run(ChannelIndex channel, std::span<const Bytes> run, Instant now) {
+  bool needs_no_answer = false;
+  std::vector<UnrepeatedAir*> relays;
   for (Destination& destination : in_turn()) {
-    if (!destination.serves_terminals && !towards_terminals) continue;
-    send(destination);
-    const bool is_left_out = (ChannelSet::every() - destination.health.channels()).has(channel);
-    towards_terminals = towards_terminals || (!is_left_out && !destination.health.loses(now));
+    if (destination.serves_terminals || needs_no_answer) air_to(destination, channel, run, now);
+    if (!destination.passes_on(channel, now)) continue;
+    if (destination.health.answers().ever()) {
+      relays.push_back(&destination.unrepeated);
+    } else {
+      needs_no_answer = true;
+    }
+  }
+  if (needs_no_answer || destinations_.back().serves_terminals) return;
+  for (const Bytes& datagram : run) {
+    const auto shared = std::make_shared<Bytes>(datagram);
+    for (UnrepeatedAir* relay : relays) relay->sent(shared, now);
   }
 }
 
 void Destinations::send(std::span<const Bytes> datagrams, Instant now) {
-  const auto channel_of = [](ByteView datagram) { return wire::channel_of(datagram).value_or(kKeysChannel); };
-  while (!datagrams.empty()) {
-    const ChannelIndex channel = channel_of(datagrams.front());
-    const std::span<const Bytes> run(datagrams.begin(), std::ranges::find_if(datagrams, [&](ByteView next) {
-                                       return channel_of(next) != channel;
-                                     }));
-    for_each_served(channel, now, [&](Destination& destination) {
-      const std::uint64_t failed_before = destination.sender.counters().failed;
-      send_to(destination, run, now);
-      destination.count_air(channel, run, destination.sender.counters().failed - failed_before, now);
-    });
-    datagrams = datagrams.subspan(run.size());
-  }
+  for_each_run(datagrams,
+               [&](ChannelIndex channel, std::span<const Bytes> run) { send_run(channel, run, now); });
 }
 
 void Destinations::send_probe(const Bytes& probe, Instant now) {
-  for_each_served(kKeysChannel, now, [&](Destination& destination) {
-    send_to(destination, {&probe, 1}, now);
+  bool towards_terminals = false;
+  for (Destination& destination : in_turn()) {
+    if (destination.serves_terminals || towards_terminals) send_to(destination, {&probe, 1}, now);
+    towards_terminals = towards_terminals || destination.passes_on(kKeysChannel, now);
+  }
+}
+
+void Destinations::take_answer(Destination& relay, Instant now) {
+  const std::optional<wire::RelayAnswer> answer = wire::read_relay_answer(relay.sender.take_reply());
+  if (!answer) return;
+  relay.answer = answer;
+  for_each_run(relay.unrepeated.answered(*answer), [&](ChannelIndex channel, std::span<const Bytes> run) {
+    air_to(destinations_.back(), channel, run, now);
   });
+}
+
+bool Destinations::take_answers(Instant now) {
+  const auto awaits_answer = [&](const Destination& each) { return each.unrepeated.awaits_answer(now); };
+  for (Destination& destination : destinations_) {
+    if (awaits_answer(destination)) take_answer(destination, now);
+  }
+  return std::ranges::any_of(destinations_, awaits_answer);
 }
 
 void Destinations::review(const failover::Reach& all, Instant now) {
@@ -117,8 +153,8 @@ void Destinations::review(const failover::Reach& all, Instant now) {
     }
     health.review(all, now);
     if (destination.parsed.is_multicast()) continue;
-    if (const auto answer = wire::read_relay_answer(destination.sender.take_reply()))
-      health.answered(*answer, now);
+    take_answer(destination, now);
+    if (const auto answer = std::exchange(destination.answer, std::nullopt)) health.answered(*answer, now);
     if (names(all.resting, destination)) {
       if (!health.has_error(now)) destination.cause = "a router refuses another server on this host";
       health.failed(DestinationHealth::Error::kUnreachable, now);
@@ -200,7 +236,11 @@ DestinationsStatus Destinations::status(Instant now) const {
       status.reach.working.push_back(destination.address);
       if (destination.serves_terminals) status.group_withheld = false;
     }
-    if (destination.serves_terminals && !destination.health.seems_down(now)) status.reach.stranded = false;
+    // The monitors hear nothing while an answer is overdue, and a handover would not help.
+    const bool is_awaited =
+        destination.unrepeated.awaits_answer(now) && destination.health.answers().overdue();
+    if (destination.serves_terminals && !destination.health.seems_down(now) && !is_awaited)
+      status.reach.stranded = false;
     if (destination.serves_terminals)
       status.reach.unserved = status.reach.unserved - destination.carried(now);
     if (destination.health.answers().repeats_air()) status.reach.repeating.push_back(destination.address);

@@ -23,11 +23,14 @@ class Destinations {
   Destinations(std::vector<Destination> destinations, Warn warn);
 
   /// A group that only the monitors hear gets just what went towards some terminal too. So no report counts
-  /// as heard, and no batch is acknowledged, while no destination carries its channel.
+  /// as heard, and no batch is acknowledged, while no destination carries its channel. Where only relays do,
+  /// it gets each datagram once one has repeated it.
   void send(std::span<const Bytes> datagrams, Instant now);
   /// The same for a probe of the uplink, which is no trial of the air.
   void send_probe(const Bytes& probe, Instant now);
-  /// Takes the relays' answers, every kProbeInterval. `all` is what the servers say together. Its `resting`
+  /// Takes the relays' answers. Call again soon if it gives true.
+  bool take_answers(Instant now);
+  /// Call every kProbeInterval. `all` is what the servers say together. Its `resting`
   /// is of those alone that send from this one's address.
   void review(const failover::Reach& all, Instant now);
   /// For a server that is not sending, every kProbeInterval. An empty datagram goes to each destination that
@@ -46,8 +49,9 @@ class Destinations {
   /// A host or router sends a server one ICMP error a second, about whichever packet comes first. So the
   /// destination that has gone longest without one comes first, and the monitors' group last.
   const Turns& in_turn();
-  /// `channel` may be a number that no channel has, as for keys, which go wherever any channel does.
-  void for_each_served(ChannelIndex channel, Instant now, const std::function<void(Destination&)>& send);
+  void send_run(ChannelIndex channel, std::span<const Bytes> run, Instant now);
+  void air_to(Destination& destination, ChannelIndex channel, std::span<const Bytes> run, Instant now);
+  void take_answer(Destination& relay, Instant now);
   void send_to(Destination& destination, std::span<const Bytes> datagrams, Instant now);
   /// A router has one allowance of errors for each sender, and every packet that it refuses uses that up. So
   /// all that it may be refusing rest together. Call before `refused` is told of its error.

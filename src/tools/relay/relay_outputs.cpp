@@ -5,6 +5,7 @@ namespace kestrel::relay {
 void RelayOutputs::send(std::span<const Bytes> datagrams, Instant now) {
   outputs_.send(datagrams, now);
   for (const Bytes& datagram : datagrams) repeated_ += datagram.size();
+  if (!datagrams.empty()) last_ = wire::name_for_relays(datagrams.back());
   if (now < review_due_) return;
   review_due_ = now + uplink::kProbeInterval;
   outputs_.review({}, now);

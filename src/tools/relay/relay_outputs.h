@@ -19,7 +19,7 @@ class RelayOutputs {
   /// It names no channel at which an output fails, since any one may be all that terminals hear.
   [[nodiscard]] wire::RelayAnswer answer(Instant now) const {
     return {repeated_, channels_ & outputs_.carried_by_all(now),
-            (ChannelSet::every() - channels_) | outputs_.left_out_by_all(), outputs_.relays()};
+            (ChannelSet::every() - channels_) | outputs_.left_out_by_all(), outputs_.relays(), last_};
   }
   [[nodiscard]] std::uint64_t failed_sends() const { return failed_sends_; }
 
@@ -28,6 +28,7 @@ class RelayOutputs {
   uplink::Destinations outputs_;
   ChannelSet channels_;
   std::uint64_t repeated_ = 0;
+  std::uint32_t last_ = 0;
   std::uint64_t repeated_at_review_ = 0;
   std::uint64_t failed_sends_ = 0;  ///< As of the last review.
   Instant review_due_;

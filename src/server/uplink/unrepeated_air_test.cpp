@@ -1,0 +1,58 @@
+#include "server/uplink/unrepeated_air.h"
+
+#include <gtest/gtest.h>
+
+namespace kestrel::uplink {
+namespace {
+
+class AirForARelay : public testing::Test {
+ protected:
+  static Bytes packet(std::uint8_t number) {
+    Bytes bytes(100, number);
+    return bytes;
+  }
+  void send(std::initializer_list<std::uint8_t> numbers) {
+    for (const std::uint8_t number : numbers) air.sent(std::make_shared<Bytes>(packet(number)), now);
+  }
+  static wire::RelayAnswer answer(std::uint64_t packets, std::uint8_t last) {
+    return {.repeated = 100 * packets, .last = wire::name_for_relays(packet(last))};
+  }
+
+  Instant now{std::chrono::hours(1)};
+  UnrepeatedAir air;
+};
+
+TEST_F(AirForARelay, IsVouchedForUpToTheLastThatWasRepeated) {
+  send({1, 2, 3});
+  EXPECT_EQ(air.answered(answer(2, 2)), (std::vector{packet(1), packet(2)}));
+  send({2});
+  EXPECT_TRUE(air.answered(answer(2, 2)).empty()) << "an old answer passes for one to a copy";
+  EXPECT_TRUE(air.answered(answer(3, 9)).empty()) << "another sender's packet vouches for it";
+  EXPECT_TRUE(air.awaits_answer(now));
+}
+
+TEST_F(AirForARelay, IsNotVouchedForByWhatFollowsAnOutage) {
+  send({1, 2, 3, 4, 5});
+  EXPECT_TRUE(air.answered(answer(1, 4)).empty());
+  EXPECT_EQ(air.answered(answer(2, 5)), std::vector<Bytes>{packet(5)});
+  EXPECT_FALSE(air.awaits_answer(now));
+}
+
+TEST_F(AirForARelay, IsCountedAfreshAfterItsRestart) {
+  air.answered(answer(1000, 9));
+  send({1, 2, 3, 4});
+  EXPECT_TRUE(air.answered(answer(1, 3)).empty());
+  EXPECT_EQ(air.answered(answer(2, 4)), std::vector<Bytes>{packet(4)});
+}
+
+TEST_F(AirForARelay, IsGivenOutOnceThoughTwoRepeatIt) {
+  UnrepeatedAir other;
+  const auto shared = std::make_shared<Bytes>(packet(1));
+  air.sent(shared, now);
+  other.sent(shared, now);
+  EXPECT_EQ(other.answered(answer(1, 1)), std::vector<Bytes>{packet(1)});
+  EXPECT_TRUE(air.answered(answer(1, 1)).empty());
+}
+
+}  // namespace
+}  // namespace kestrel::uplink
