@@ -9,10 +9,9 @@ terminal read.
 
 **Fix.** A new history keeps each number that has had a channel in the state or on any server that answers. `seats apply` and
 `--seats` refuse to give channels to a number that was cut off.
+A rebuild reads any disks beside `root.key`. Where no server remembers, the list's rows without channels count as used, and a list
+with none is refused without `--confirm-numbers`.
 
 **Cost.** A customer who comes back takes `--confirm-returns`.
 
-**Left.** A rebuild knows no numbers, and a restore after the loss of every disk knows only the backup's.
-
-**Test.** `test_a_used_seat_number_is_refused` and `test_a_restore_revives_no_seat`. `test_a_rebuild_remembers_used_seat_numbers`
-is an expected failure.
+**Tests.** `test_a_used_seat_number_is_refused`, `test_a_restore_revives_no_seat` and `test_a_new_history_remembers_used_seat_numbers`.

@@ -150,6 +150,7 @@ class Feed:
     def _begin_history(self, site: Servers, on: int, verb: str, *options: object) -> None:
         """Servers with logs must run for the command, so it waits until the next branch has set ports."""
         others = [server for server in site.all if server != on]
+        options = *options, "--clear-air"
 
         def command_running_servers() -> None:
             site.start(*others)

@@ -7,7 +7,8 @@ sys.path.append(str(Path(__file__).resolve().parents[1]))
 
 from rig.feed import Feed, Server  # noqa: E402, F401
 from rig.programs import BUILD, DEADLINE_S, KESTREL, KESTREL_LAB, ROOT  # noqa: E402, F401
-from rig.programs import kestrel, wait_until  # noqa: E402, F401
+from rig.programs import vouching as kestrel  # noqa: E402, F401
+from rig.programs import wait_until  # noqa: E402, F401
 
 SHARED_DATA = ROOT.parent / "shared" / "data"
 

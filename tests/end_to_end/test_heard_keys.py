@@ -3,12 +3,9 @@
 import shutil
 import time
 
-import pytest
-
 from harness import Feed, kestrel, wait_until
 from terminal_daemon import Daemon
 from test_evidence import arrives, dropping, refuses, write
-from test_known_faults import known_fault
 from test_seats import install, seats, write_list
 
 TWO_CHANNELS = "--encrypted", "--channel", "options=K02"
@@ -71,12 +68,11 @@ def test_a_restore_refuses_writes_until_every_seat_has_had_its_turn(make_feed, t
         assert arrives(feed, paying)
 
 
-@known_fault("a rebuilt feed cannot tell its first list from a new feed's, whose files are issued afterwards")
 def test_a_rebuild_refuses_writes_until_its_seats_have_keys(make_feed, tmp_path):
     feed = make_feed("--encrypted")
     seats(feed, "apply", write_list(tmp_path, {1: "*"}))
     feed.kill()
-    rebuilt = make_feed("--root", feed.folder / "root.key")
-    seats(rebuilt, "apply", write_list(tmp_path, dict.fromkeys(range(1, 200_000, 2), "*")))
-    if any(write(rebuilt) for _ in range(5)):
-        pytest.fail("most seats get their keys minutes after this acknowledgement")
+    listed = write_list(tmp_path, dict.fromkeys(range(1, 200_000, 2), "*"))
+    rebuilt = make_feed("--root", feed.folder / "root.key", "--seats", listed, start=False)
+    rebuilt.servers[0].start()
+    assert refuses(rebuilt, "new keys have yet to air")

@@ -17,13 +17,15 @@ import pytest
 import redis
 
 from air_decoder import Seat, packets_of
-from harness import KESTREL, SCHEMA, kestrel, wait_until
-from rig.programs import run, running
+from harness import KESTREL, SCHEMA, wait_until
+from rig.programs import kestrel, run, running
 from server_rig import answered
 from terminal_daemon import Daemon
 from test_known_faults import known_fault
 from test_seats import await_reading, install, seats, write_list
 from test_server_changes import add, await_end, change, listed
+
+PLAIN = "--clear-air", "--no-login"
 
 
 def lose(*servers):
@@ -93,7 +95,10 @@ def test_a_state_that_missed_a_change_of_seats_gives_nobody_the_air(make_feed, t
     for options in (["--root", root], ["--key-serial", 1]):
         refusal = kestrel(*command, *options, check=False).stderr
         assert "--seats" in refusal and (encrypted or "--clear-air" in refusal)
-    kestrel(*command, "--root", root, "--seats", current)
+    command = *command, "--root", root, "--seats", current, "--no-login"
+    if not encrypted:
+        assert "only prepared" in kestrel(*command, check=False).stderr
+    kestrel(*command, *["--encrypted"] * (not encrypted))
     assert_encrypted(feed, tmp_path)
     for seat, expected in {1: [100, 20000, 30000], 2: "not_entitled"}.items():
         with Daemon(feed, tmp_path / f"state{seat}", files[seat]) as daemon:
@@ -120,14 +125,33 @@ def test_a_restore_without_a_quorum_learns_what_another_server_remembers(make_fe
     assert_encrypted(feed, tmp_path)
 
 
-def test_a_rebuild_with_an_offline_root_key_is_clear_only_on_the_operators_word(make_feed, tmp_path):
-    feed = make_feed(start=False)
-    (tmp_path / "offline").mkdir()
-    root = shutil.copy(feed.folder / "root.key", tmp_path / "offline")
-    (tmp_path / "schema.json").write_text(json.dumps(SCHEMA))
-    rebuild = "create", tmp_path / "rebuilt", "--root", root, "--schema", tmp_path / "schema.json"
-    assert "--encrypted" in kestrel(*rebuild, check=False).stderr
-    kestrel(*rebuild, "--clear-air")
+def rebuilding(folder, root):
+    (folder / "schema.json").write_text(json.dumps(SCHEMA))
+    return "create", folder / "rebuilt", "--root", root, "--schema", folder / "schema.json"
+
+
+def test_a_rebuild_is_clear_and_open_only_on_the_operators_word(make_feed, tmp_path):
+    root = make_feed().folder / "root.key"
+    before, rebuild = root.read_text(), rebuilding(tmp_path, root)
+    for given, wanted in (PLAIN, PLAIN[::-1]):
+        assert wanted in kestrel(*rebuild, given, check=False).stderr
+    assert root.read_text() == before
+    kestrel(*rebuild, *PLAIN)
+
+
+def test_a_rebuild_learns_from_the_disks_beside_an_outdated_root_key(make_feed, tmp_path):
+    feed = make_feed()
+    outdated = (root := feed.folder / "root.key").read_text()
+    seats(feed, "prepare", "--root", root)
+    seats(feed, "apply", current := write_list(tmp_path, {1: "*"}))
+    seats(feed, "encrypt", "--no-wait")
+    kestrel("publisher", "add", "quotes", "--config", feed.servers[0].config)
+    feed.servers[0].stop()
+    root.write_text(outdated)
+    rebuild = rebuilding(tmp_path, root)
+    for word in PLAIN:
+        assert f"leave out {word}" in kestrel(*rebuild, word, check=False).stderr
+    assert "The air is encrypted" in kestrel(*rebuild, "--seats", current, "--confirm-numbers").stdout
 
 
 def test_a_restore_with_an_old_root_key_encrypts_on_the_operators_word_and_marks_it(make_feed, tmp_path):
@@ -143,7 +167,7 @@ def test_a_restore_with_an_old_root_key_encrypts_on_the_operators_word_and_marks
     )
     assert "has no seats, so it would air in the clear" in kestrel(*restore, check=False).stderr
     lose(*feed.servers)
-    kestrel(*restore)
+    kestrel(*restore, "--encrypted", "--confirm-numbers", "--no-login")
     assert tomllib.loads((feed.folder / "root.key").read_text())["has_seats"]
     assert_encrypted(feed.start(), tmp_path)
 
@@ -153,19 +177,24 @@ def test_a_backup_from_before_the_first_publisher_does_not_open_the_feed(make_fe
     at = "--config", feed.servers[0].config
     kestrel("backup", *at, tmp_path / "backup")
     kestrel("publisher", "add", "quotes", *at)
+    (feed.folder / "quotes.credential").unlink()
     lose(*feed.servers)
-    assert "--publishers ''" in kestrel("restore", *at, tmp_path / "backup", check=False).stderr
-    kestrel("restore", *at, tmp_path / "backup", "--publishers", "")
+    restore = "restore", *at, tmp_path / "backup", "--clear-air"
+    assert "--publishers ''" in kestrel(*restore, check=False).stderr
+    kestrel(*restore, "--publishers", "")
     with pytest.raises(redis.AuthenticationError):
         feed.start().redis().hset("NEW", "volume", 1)
 
 
 def test_a_rebuild_without_the_publishers_does_not_open_the_feed(make_feed, tmp_path):
     feed = make_feed("--publisher", "quotes", start=False)
-    (tmp_path / "schema.json").write_text(json.dumps(SCHEMA))
-    options = "--root", feed.folder / "root.key", "--schema", tmp_path / "schema.json", "--clear-air"
-    assert "anybody may publish" in kestrel("create", tmp_path / "open", *options, check=False).stderr
-    kestrel("create", tmp_path / "closed", *options, "--publisher", "quotes")
+    (tmp_path / "offline").mkdir()
+    rebuild = (
+        *rebuilding(tmp_path, shutil.copy(feed.folder / "root.key", tmp_path / "offline")),
+        "--clear-air",
+    )
+    assert "anybody may publish" in kestrel(*rebuild, check=False).stderr
+    kestrel(*rebuild, "--publisher", "quotes")
 
 
 def test_another_feeds_root_key_beside_the_bundle_does_not_stop_a_preparation(make_feed, tmp_path):
@@ -176,7 +205,6 @@ def test_another_feeds_root_key_beside_the_bundle_does_not_stop_a_preparation(ma
     assert (feed.folder / "root.key").read_text() == other.read_text()
 
 
-@known_fault("a restore believes a root.key beside its bundle, and any feed that runs")
 @pytest.mark.parametrize("started", [False, True])
 def test_a_restore_on_the_first_bundle_asks_about_encryption(make_feed, tmp_path, started):
     feed = make_feed(start=False)
@@ -196,9 +224,22 @@ def test_a_restore_on_the_first_bundle_asks_about_encryption(make_feed, tmp_path
         shutil.copy(root, feed.folder)
     options = ["--key-serial", 1] * started
     done = kestrel("restore", "--config", server.config, tmp_path / "backup", *options, check=False)
-    if "The air is clear" in done.stdout:
-        pytest.fail("it airs in the clear")
-    assert "--clear-air" in done.stderr
+    assert done.returncode != 0 and "--clear-air" in done.stderr
+
+
+def test_a_first_bundle_that_is_started_again_takes_no_publisher_back(make_feed, tmp_path):
+    feed = make_feed("--publisher", "quotes", start=False)
+    (server,) = feed.servers
+    at = "--config", server.config
+    shutil.copytree(server.data, tmp_path / "first")
+    feed.start()
+    kestrel("publisher", "add", "later", *at)
+    kestrel("backup", *at, tmp_path / "backup")
+    lose(server)
+    shutil.copytree(tmp_path / "first", server.data)
+    feed.start()
+    done = kestrel("restore", *at, tmp_path / "backup", "--clear-air", "--publishers", "later,quotes")
+    assert "stay good: later, quotes" in done.stdout
 
 
 def test_a_used_seat_number_is_refused(make_feed, tmp_path):
@@ -213,15 +254,24 @@ def test_a_used_seat_number_is_refused(make_feed, tmp_path):
     assert "2 gain channels" in seats(feed, "apply", again, "--confirm-returns", 1, "--no-wait").stdout
 
 
-@known_fault("a rebuild is given nothing of the old feed's seats")
-def test_a_rebuild_remembers_used_seat_numbers(make_feed, tmp_path):
+@pytest.mark.parametrize("way", ["rebuild beside the disk", "rebuild", "restore"])
+def test_a_new_history_remembers_used_seat_numbers(make_feed, tmp_path, way):
     feed = make_feed("--encrypted")
+    root, at = feed.folder / "root.key", ("--config", feed.servers[0].config)
+    kestrel("backup", *at, tmp_path / "backup")
     for packages in ({1: "*", 2: "*"}, {1: "*"}):
-        seats(feed, "apply", write_list(tmp_path, packages), "--no-wait")
-    feed.kill()
-    rebuilt = make_feed("--root", feed.folder / "root.key")
-    if seats(rebuilt, "apply", write_list(tmp_path, {2: "*"}), check=False).returncode == 0:
-        pytest.fail("it gives the number out again")
+        seats(feed, "apply", current := write_list(tmp_path, packages), "--no-wait")
+    printed = seats(feed, "list").stdout
+    feed.servers[0].stop()
+    if way != "rebuild beside the disk":
+        lose(*feed.servers)
+        command = ("restore", *at, tmp_path / "backup") if way == "restore" else rebuilding(tmp_path, root)
+        assert "--confirm-numbers" in kestrel(*command, "--encrypted", "--seats", current, check=False).stderr
+        current.write_text(printed)
+    if way == "restore":
+        feed.restore(tmp_path / "backup", "--seats", current)
+    feed = feed.start() if way == "restore" else make_feed("--root", root, "--encrypted", "--seats", current)
+    assert "would work again: 2." in seats(feed, "apply", write_list(tmp_path, {2: "*"}), check=False).stderr
 
 
 def test_a_confirmed_restore_is_on_the_disk_of_a_minority(make_feed, tmp_path):
@@ -230,7 +280,7 @@ def test_a_confirmed_restore_is_on_the_disk_of_a_minority(make_feed, tmp_path):
     kestrel("backup", "--config", first.config, tmp_path / "backup")
     lose(*feed.servers)
     start(first)
-    kestrel("restore", "--config", first.config, tmp_path / "backup", "--confirm-off", "s2,s3")
+    kestrel("restore", "--config", first.config, tmp_path / "backup", "--confirm-off", "s2,s3", *PLAIN)
     first.kill()
     assert feed.start().redis().hget("K0001", "volume") == "100"
 
@@ -240,7 +290,7 @@ def test_a_refused_reunion_leaves_the_feed_running(make_feed, tmp_path):
     feed.wait_until_healthy()
     *lost, left = feed.servers
     left.stop()
-    kestrel(*command_on_the_last("survive", feed, None))
+    kestrel(*command_on_the_last("survive", feed, None), *PLAIN)
     kestrel("rotate-key", "--root", feed.folder / "root.key", "--out", tmp_path / "signing.key")
     start(*lost)
     assert "has retired" in kestrel("reunite", left.config, check=False).stderr
@@ -265,7 +315,7 @@ def test_a_backup_knows_of_an_added_server(make_feed, tmp_path):
     lose(*feed.servers)
     start(*feed.servers[:3])
     assert "no answer from s4" in kestrel("restore", *at, tmp_path / "backup", check=False).stderr
-    kestrel("restore", *at, tmp_path / "backup", "--confirm-off", "s4")
+    kestrel("restore", *at, tmp_path / "backup", "--confirm-off", "s4", *PLAIN)
     assert "s4" in listed(feed.servers[1])
     feed.start().wait_until_healthy()
 
@@ -276,7 +326,7 @@ def test_a_reunion_keeps_a_site_that_the_emptied_servers_settings_lack(make_feed
     feed.wait_until_healthy()
     *lost, left = feed.servers
     lose(*lost)
-    kestrel("survive", left.config, "--confirm-off", "s1,s2,s3", "--key-serial", 1, "--clear-air")
+    kestrel("survive", left.config, "--confirm-off", "s1,s2,s3", "--key-serial", 1, *PLAIN)
     start(*lost)
     kestrel("reunite", left.config)
     feed.wait_until_healthy()
@@ -321,7 +371,7 @@ def test_a_feed_is_not_healthy_without_a_server_that_its_restore_overlooked(make
     add(feed, "s4", "127.0.4.1")
     lose(*feed.servers)
     start(*feed.servers[:3])
-    kestrel("restore", "--config", first.config, tmp_path / "backup")
+    kestrel("restore", "--config", first.config, tmp_path / "backup", *PLAIN)
     start(added := feed.servers[3])
     wait_until(lambda: "later list" in str(first.status().get("problems")), "the problem")
     kestrel("restore", "--config", added.config, tmp_path / "backup", "--root", feed.folder / "root.key")
@@ -334,7 +384,7 @@ def test_a_reunion_is_run_again_for_a_server_that_missed_its_order(make_feed, su
     feed.wait_until_healthy()
     *lost, left = feed.servers
     left.stop()
-    kestrel(*command_on_the_last("survive", feed, None))
+    kestrel(*command_on_the_last("survive", feed, None), *PLAIN)
     start(*lost)
     slowly = (
         "strace",

@@ -48,7 +48,8 @@ def test_a_backup_from_before_a_rebuild_gives_no_seat_the_keys_that_it_moved(mak
     first = make_feed("--encrypted", "--channel", "options=K03")
     command(first.servers[0], "backup", tmp_path / "backup")
     first.kill()
-    feed = make_feed("--root", first.folder / "root.key", "--channel", "options=K02,K03")
+    listed = write_list(tmp_path, {1: "rest"})
+    feed = make_feed("--root", first.folder / "root.key", "--seats", listed, "--channel", "options=K02,K03")
     restore_beside_a_limited_seat(feed, tmp_path / "backup", tmp_path)
 
 
@@ -197,7 +198,6 @@ def test_a_file_with_no_key_of_the_feed_ends_no_silence(make_feed, tmp_path):
         pytest.fail("the restored price looks fresh")
 
 
-@known_fault("a rebuild takes the serial in use from root.key alone")
 def test_a_rebuild_beside_the_old_bundles_makes_no_retired_key(make_feed, tmp_path):
     first = make_feed()
     server, offline = first.servers[0], shutil.copy(first.folder / "root.key", tmp_path)
@@ -247,7 +247,9 @@ def test_a_repeated_restore_leaves_a_way_back_on_every_server(make_feed, tmp_pat
 
     with dropping("tcp dport { %s }" % ", ".join(str(each.port + 3) for each in feed.servers)):
         for count in (1, 2):
-            with running(KESTREL, "restore", tmp_path / "backup", "--config", first.config):
+            with running(
+                KESTREL, "restore", tmp_path / "backup", "--config", first.config, "--clear-air", "--no-login"
+            ):
                 wait_until(lambda: has_stalled(count), "a restored log that nobody can join")
     feed.wait_until_healthy()
     feed.kill()

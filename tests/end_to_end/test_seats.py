@@ -150,13 +150,11 @@ def test_a_restore_revives_no_seat(make_feed, tmp_path):
     assert len(list((tmp_path / "state20").glob("*.keys"))) == 1
 
     feed.kill()
-    rebuilt = make_feed("--root", feed.folder / "root.key")
-    with Daemon(
-        rebuilt, tmp_path / "state20", shutil.copy(rebuilt.terminal_config, tmp_path / "20")
-    ) as daemon:
-        await_reading(daemon, "not_entitled")
-        seats(rebuilt, "apply", current)
-        await_reading(daemon, [100, 20000, 30000])
+    rebuilt = make_feed("--root", feed.folder / "root.key", "--seats", current)
+    for seat, expected in {20: [100, 20000, 30000], 2: "not_entitled"}.items():
+        file = shutil.copy(rebuilt.terminal_config, tmp_path / str(seat))
+        with Daemon(rebuilt, tmp_path / f"state{seat}", file) as daemon:
+            await_reading(daemon, expected)
 
 
 def test_a_restore_to_empty_disks_learns_of_the_seats_from_the_root_key(make_feed, tmp_path):
@@ -170,7 +168,8 @@ def test_a_restore_to_empty_disks_learns_of_the_seats_from_the_root_key(make_fee
     assert "--seats" in kestrel("restore", "--config", config, tmp_path / "backup", check=False).stderr
     restore = tmp_path / "backup", "--seats", write_list(tmp_path, {1: "*"})
     assert "AIR IS CLEAR" in feed.restore(*restore, "--clear-air", "--dry-run")
-    assert "The air is encrypted" in feed.restore(*restore)
+    assert "only prepared" in kestrel("restore", "--config", config, *restore, check=False).stderr
+    assert "The air is encrypted" in feed.restore(*restore, "--encrypted")
     assert seats(feed.start(), "list").stdout.splitlines()[1:] == ["1,*,,entitled"]
 
 

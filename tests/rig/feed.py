@@ -15,7 +15,7 @@ from typing import Any
 import redis  # type: ignore[import]
 
 from rig import programs
-from rig.programs import DEADLINE_S, Failure, kestrel, wait_until
+from rig.programs import DEADLINE_S, Failure, kestrel, vouching, wait_until
 
 
 class Server:
@@ -79,7 +79,7 @@ class Feed:
 
     @classmethod
     def create(cls, folder: Path, *options: object) -> "Feed":
-        kestrel("create", folder, *options, timeout=None)
+        vouching("create", folder, *options, timeout=None)
         return cls(folder)
 
     def start(self) -> "Feed":
@@ -137,7 +137,7 @@ class Feed:
         """Restores with the settings of a server that may be stopped, and gives what the command says."""
         server = on or self.servers[0]
         self.start_around(server)
-        return str(kestrel("restore", "--config", server.config, backup, *options).stdout)
+        return str(vouching("restore", "--config", server.config, backup, *options).stdout)
 
     def kill(self) -> None:
         for server in self.servers:

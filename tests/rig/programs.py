@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import subprocess
 import time
 from collections.abc import Callable, Iterator
@@ -28,8 +29,12 @@ def run(
     words = [str(word) for word in command]
     options.setdefault("capture_output", True)
     done = subprocess.run(words, text=True, timeout=timeout, **options)
-    if check and done.returncode != 0:
-        raise Failure(f"{' '.join(words)} gave {done.returncode}: {done.stderr or 'see its output'}")
+    return checked(done) if check else done
+
+
+def checked(done: "subprocess.CompletedProcess[str]") -> "subprocess.CompletedProcess[str]":
+    if done.returncode != 0:
+        raise Failure(f"{' '.join(done.args)} gave {done.returncode}: {done.stderr or 'see its output'}")
     return done
 
 
@@ -37,6 +42,14 @@ def kestrel(
     *arguments: object, timeout: float | None = DEADLINE_S, **options: Any
 ) -> "subprocess.CompletedProcess[str]":
     return run(KESTREL, *arguments, timeout=timeout, **options)
+
+
+def vouching(*arguments: object, check: bool = True, **options: Any) -> "subprocess.CompletedProcess[str]":
+    """As `kestrel`, by an operator who vouches for whatever a new history asks about the feed's past."""
+    done = kestrel(*arguments, check=False, **options)
+    if words := re.findall(r"To vouch that [\w ]+, add (--[a-z-]+)", done.stderr or ""):
+        return kestrel(*arguments, *words, check=check, **options)
+    return checked(done) if check else done
 
 
 @contextlib.contextmanager

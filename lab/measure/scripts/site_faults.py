@@ -24,7 +24,7 @@ from runs import Result
 from site_feed import SiteFeed, memory_folder, site_feed
 
 from rig.feed import Server
-from rig.programs import KESTREL, Failure, kestrel, run, wait_until
+from rig.programs import KESTREL, Failure, kestrel, run, vouching, wait_until
 
 SCHEMA = {"key": "key", "fields": [{"name": "key", "type": "text"}, {"name": "volume", "type": "int"}]}
 # Up to just beyond the time in which a silent server is taken off the voters.
@@ -183,7 +183,7 @@ def recover_if_asked(feed: SiteFeed) -> bool:
         if "have lost their logs" in state and state.endswith(f"`kestrel recover` on {server.name}"):
             server.stop()
             version = kestrel("recover", server.config, check=False).stdout.split()[-1]
-            kestrel(
+            vouching(
                 "recover",
                 server.config,
                 "--accept-loss-after",

@@ -214,7 +214,7 @@ Entry decode_entry(ByteView bytes) {
     throw FormatError("a log entry has format " + std::to_string(format) +
                       ", and this release reads formats up to " + std::to_string(kEntryFormat));
   }
-  Entry entry;
+  Entry entry{.is_outdated = format < 7};
   entry.lineage = in.varint();
   entry.epoch = in.bounded<Epoch>();
   entry.broadcaster = in.text();

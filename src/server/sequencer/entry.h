@@ -64,6 +64,8 @@ struct Entry {
   std::optional<std::vector<Footprint>> footprints;
   Bytes seat_change;       ///< From encode_seat_change, or empty.
   bool holds_key = false;  ///< No monitor has heard all of the next key, so it does not come into use yet.
+  bool is_outdated =
+      false;  ///< A release before 0.6.0 wrote it, and it must have the effect that it had then.
 
   /// The version as one channel airs it.
   [[nodiscard]] Commit commit_of(ChannelIndex channel) const;

@@ -80,6 +80,7 @@ TEST(Entry, OfFormatOneChangesNoControl) {
   bytes.front() = 1;
   bytes.erase(bytes.begin() + 11);  // It did not say what had aired again.
   bytes.resize(bytes.size() - 6);
+  entry.is_outdated = true;
   EXPECT_EQ(decode_entry(bytes), entry);
 }
 

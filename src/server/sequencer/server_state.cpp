@@ -4,6 +4,7 @@ namespace kestrel::sequencer {
 
 void ServerState::apply(const Entry& entry) {
   starts_lineage = false;
+  if (!first_stamp) first_stamp = entry.is_outdated ? FeedTime() : entry.commit.time;
   silence = silence_after(entry);
   if (!entry.commit.silent_part) silent_publishers = entry.commit.silent_publishers;
   if (entry.silent_publishers) silent_publishers = *entry.silent_publishers;
@@ -35,6 +36,8 @@ Bytes encode_server_state(const ServerState& state) {
   out.varint(state.starts_lineage ? 1 : 0);
   write_controls(out, state.controls);
   state.silence.write(out);
+  out.varint(state.first_stamp ? 1 : 0);
+  if (state.first_stamp) out.fixed(state.first_stamp->time_since_epoch().count());
   if (state.seats.exists()) seats::write_seat_state(out, state.seats);
   return bytes;
 }
@@ -46,11 +49,13 @@ ServerState decode_server_state(ByteView bytes) {
   if (format == 0 || format > kServerStateFormat) throw FormatError("a later release wrote it");
   ServerState state{.retries = RetryTable::read(in, format), .starts_lineage = false};
   state.silent_publishers = read_names(in);
+  if (format > 1) state.starts_lineage = in.bounded(1) == 1;
+  if (format < 6 && !state.starts_lineage) state.first_stamp = FeedTime();
   if (format == 1) return state;
-  state.starts_lineage = in.bounded(1) == 1;
   state.controls = read_controls(in);
   if (format >= 5) state.silence = publishers::Silence::read(in);
   if (format < 5) state.silence.inherit(state.controls.publishers);  // A restore may narrow the rights.
+  if (format >= 6 && in.bounded(1) == 1) state.first_stamp = read_feed_time(in);
   if (format >= 5 && !in.done()) state.seats = seats::read_seat_state(in);
   return state;
 }

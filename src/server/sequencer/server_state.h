@@ -13,6 +13,8 @@ struct ServerState {
   bool starts_lineage = true;  ///< No entry of this lineage has been applied yet.
   publishers::Silence silence;
   seats::SeatState seats;
+  /// That of the first entry after `kestrel create`. It tells a feed from its first bundles, started again.
+  std::optional<FeedTime> first_stamp;
 
   void apply(const Entry& entry);
   /// What `silence` becomes by that entry, which need not name the silent publishers yet.

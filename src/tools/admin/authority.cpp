@@ -8,15 +8,6 @@
 namespace kestrel::admin {
 namespace {
 
-void require_current_key(const settings::ServerConfig& server, std::uint32_t current) {
-  const std::uint32_t held = settings::read_best_signing_key(server).serial;
-  if (held >= current) return;
-  throw InputError(
-      fmt::format("{} holds key {}, which key {} has retired, so terminals would refuse it. Put that key, or "
-                  "a new one from `kestrel rotate-key`, in every server's bundle, and run this again",
-                  server.signing_key_file.string(), held, current));
-}
-
 std::string lines_about(const SettledPublishers& settled) {
   const auto line = [](std::string_view fate, const std::vector<std::string>& those) {
     return those.empty() ? std::string()
@@ -28,37 +19,61 @@ std::string lines_about(const SettledPublishers& settled) {
               settled.with_default_deadline);
 }
 
+/// Empty unless anybody could publish, though the feed may have had publishers.
+std::string doubt_of_login(const settings::ServerConfig& server, Past past, std::span<const Memory> memories,
+                           const OperatorsWord& word, const publishers::PublisherTable& table) {
+  const bool is_open = table.is_open() && server.publishers.sections.empty();
+  if (!is_open && word.no_login)
+    throw InputError("the feed has had publishers, so it needs a login: leave out --no-login");
+  if (!is_open || word.publishers || word.no_login || past == Past::kWhole || past == Past::kOfAnotherFeed ||
+      std::ranges::any_of(memories, &Memory::is_live))
+    return {};
+  return fmt::format(
+      "anybody may publish in that state, and the feed may have had publishers. If so, {}. To vouch that it "
+      "has had none, add --no-login",
+      past == Past::kRebuilt ? "put what `kestrel publisher list --toml` prints in the settings"
+                             : "give --publishers '' and add them again afterwards");
+}
+
 }  // namespace
+
+std::uint32_t current_key_serial(const Memory& state, std::span<const Memory> memories,
+                                 const OperatorsWord& word) {
+  std::uint32_t serial = std::max(state.state.controls.key_serial, word.heard.key_serial);
+  for (const Memory& memory : memories) serial = std::max(serial, memory.state.controls.key_serial);
+  return serial;
+}
 
 SettledState settle_authority(const settings::ServerConfig& server, checkpoint::Checkpoint state, Past past,
                               std::vector<Memory> memories, const OperatorsWord& word) {
   std::ranges::sort(memories, {},
                     [](const Memory& each) { return std::tuple(each.is_live, each.lineage, each.version); });
   Memory restored = memory_of(state);
-  std::uint32_t& key_serial = restored.state.controls.key_serial;
-  key_serial = std::max(key_serial, word.heard.key_serial);
-  for (const Memory& memory : memories) {
-    key_serial = std::max(key_serial, memory.state.controls.key_serial);
-    keep_revocations(memory, restored);
+  for (Memory& memory : memories) {
+    if (past != Past::kOfAnotherFeed && !memory.began_with(restored)) memory.is_live = false;
+    (past == Past::kRebuilt ? keep_refusals : keep_revocations)(memory, restored);
   }
-  require_current_key(server, key_serial);
+  const std::uint32_t key_serial = current_key_serial(restored, memories, word);
+  restored.state.controls.key_serial = key_serial;
+  const std::string doubt = doubt_of_login(server, past, memories, word, restored.state.controls.publishers);
   const bool rehearses_encrypted =
       past == Past::kOfAnotherFeed && std::exchange(restored.state.seats, {}).is_encrypting();
-  std::string lines = settle_seats(server, state.store.schema().channels, past, memories, word, restored);
-  if (rehearses_encrypted && !restored.state.seats.is_encrypting() && !word.clear_air) {
+  const bool encrypts = word.encrypted || std::ranges::any_of(memories, [](const Memory& each) {
+                          return each.state.seats.is_encrypting();
+                        });
+  if (rehearses_encrypted && !encrypts && !word.clear_air) {
     throw InputError(
         "the backup is of an encrypted feed. Rehearse in one that was created with --encrypted, or add "
         "--clear-air");
   }
-  if (past == Past::kMayBeLost && restored.state.controls.publishers.is_open() &&
-      server.publishers.sections.empty() && word.has_credential_files && !word.publishers &&
-      std::ranges::none_of(memories, &Memory::is_live)) {
-    throw InputError(
-        "anybody may publish in that state, but there are credentials beside the bundle. Give --publishers "
-        "'' "
-        "and add the publishers again afterwards, or move those files away if the feed never had any");
+  std::string lines;
+  try {
+    lines = settle_seats(server, state.store.schema().channels, past, memories, word, restored);
+  } catch (const InputError& error) {
+    throw InputError(error.what() + (doubt.empty() ? "" : ". Also, " + doubt));
   }
-  if (past != Past::kOfAnotherFeed)
+  if (!doubt.empty()) throw InputError(doubt);
+  if (past == Past::kMayBeLost || past == Past::kWhole)
     lines += lines_about(settle_credentials(server, restored.state.controls.publishers, word.publishers));
   // Receipts from the old history must not answer retries in the new one.
   restored.state.retries = {};

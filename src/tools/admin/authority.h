@@ -11,12 +11,13 @@ namespace kestrel::admin {
 struct OperatorsWord {
   std::optional<settings::RootKey> root;
   std::filesystem::path root_file;
-  bool root_is_in_service = false;  ///< It is the file that `kestrel seats prepare` would have marked.
-  peers::AirRank heard;             ///< By terminals. The key's serial is zero if it is not given.
+  peers::AirRank heard;  ///< By terminals. The key's serial is zero if it is not given.
   std::optional<std::vector<std::string>> publishers;
-  bool has_credential_files = false;  ///< Beside the bundle, where `kestrel publisher` puts them.
+  bool no_login = false;  ///< The feed has never had a publisher.
   std::filesystem::path seat_list;
+  bool lists_used_numbers = false;    ///< That list has every number that has had a seat.
   std::size_t confirmed_returns = 0;  ///< Of seats that have been cut off.
+  bool encrypted = false;
   bool clear_air = false;
 };
 
@@ -24,6 +25,7 @@ enum class Past : std::uint8_t {
   kMayBeLost,
   kWhole,          ///< The state has every change that was confirmed.
   kOfAnotherFeed,  ///< As in a rehearsal, which takes its publishers from the settings.
+  kRebuilt,        ///< The state is new, and has the publishers of its settings.
 };
 
 /// A state from which a history may begin.
@@ -34,9 +36,11 @@ struct SettledState {
   std::filesystem::path unmarked_root;  ///< A root.key that has yet to record the seats of this state.
 };
 
+std::uint32_t current_key_serial(const Memory& state, std::span<const Memory> memories,
+                                 const OperatorsWord& word);
+
 /// Merges into `state` all that the `memories` and the operator know. Encryption, revocations, used seat
-/// numbers, the need for a login and the key's serial only grow. Throws InputError if something is unknown,
-/// or if this server's signing key is retired.
+/// numbers, the need for a login and the key's serial only grow. Throws InputError if something is unknown.
 SettledState settle_authority(const settings::ServerConfig& server, checkpoint::Checkpoint state, Past past,
                               std::vector<Memory> memories, const OperatorsWord& word);
 

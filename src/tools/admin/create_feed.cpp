@@ -24,32 +24,45 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kServerFile = "server.toml";
 
+/// What the disks of that feed's bundles hold, if any lie beside its root key.
+std::vector<Memory> memories_beside(const fs::path& root_file, FeedId feed) {
+  std::vector<Memory> memories;
+  std::error_code unlisted;
+  for (const auto& bundle : fs::directory_iterator(fs::absolute(root_file).parent_path(), unlisted)) {
+    try {
+      const settings::ServerConfig server = settings::load_server_config(bundle.path() / kServerFile);
+      if (const auto state = server.feed == feed ? disk_state(server) : std::nullopt)
+        memories.push_back(memory_of(*state));
+    } catch (const std::runtime_error&) {
+      // It is no bundle.
+    }
+  }
+  return memories;
+}
+
 class FeedWriter {
  public:
-  FeedWriter(fs::path folder, NewFeed feed) : folder_(std::move(folder)), feed_(std::move(feed)) {
+  FeedWriter(fs::path folder, NewFeed feed)
+      : folder_(std::move(folder)),
+        feed_(std::move(feed)),
+        root_(feed_.predecessor ? feed_.predecessor->root.value()
+                                : settings::RootKey{Reader(wire::random_seed()).fixed<FeedId>(),
+                                                    wire::random_seed(), 1, feed_.encrypted}) {
+    feed_.settings.feed = root_.feed;
+    feed_.settings.root_key = wire::public_key_of(root_.seed);
+    state_.controls.publishers = settings::with_first_publishers({}, feed_.settings.publishers, root_.feed);
+    for (const settings::PublisherConfig& publisher : feed_.settings.publishers.sections)
+      state_.silence.recall(publisher.id(), publisher.conduct);
     if (feed_.predecessor) {
       succeed(*feed_.predecessor);
     } else {
-      root_ = {Reader(wire::random_seed()).fixed<FeedId>(), wire::random_seed(), 1, feed_.encrypted};
-      signing_key_ = wire::certify(root_.seed, root_.feed, wire::random_seed(), root_.last_serial);
-    }
-    feed_.settings.feed = root_.feed;
-    controls_.publishers = settings::with_first_publishers({}, feed_.settings.publishers, root_.feed);
-    for (const settings::PublisherConfig& publisher : feed_.settings.publishers.sections)
-      silence_.recall(publisher.id(), publisher.conduct);
-    if (feed_.predecessor) silence_.doubt_all(controls_.publishers);
-    feed_.settings.root_key = wire::public_key_of(root_.seed);
-    if (root_.has_seats) {
-      seats::SeatChange first = new_seat_change(feed_.settings);
-      first.master = seats_master(root_);
-      first.encrypts = true;
-      seats_ = seats::first_seat_state(first, os::wall_now());
+      begin_afresh();
     }
     if (feed_.tls && !authority_)
       authority_ = cluster::make_authority("Kestrel Feed " + config::feed_id_text(root_.feed));
   }
 
-  [[nodiscard]] FeedId write() const {
+  [[nodiscard]] CreatedFeed write() const {
     os::write_file(folder_ / "root.key", as_bytes(settings::root_key_text(root_)), os::kPrivateFile);
     if (authority_) {
       os::write_file(folder_ / "authority.pem", as_bytes(authority_->certificate));
@@ -64,20 +77,36 @@ class FeedWriter {
               [this](std::size_t server) { write_bundle(feed_.settings.servers[server]); });
     os::write_file(folder_ / "terminal.toml",
                    as_bytes(terminal_settings_text(feed_.settings, feed_.store.schema().channels)));
-    return root_.feed;
+    return {root_.feed, lines_};
   }
 
  private:
+  void begin_afresh() {
+    signing_key_ = wire::certify(root_.seed, root_.feed, wire::random_seed(), root_.last_serial);
+    if (!root_.has_seats) return;
+    seats::SeatChange first = new_seat_change(feed_.settings);
+    first.master = seats_master(root_);
+    first.encrypts = true;
+    state_.seats = seats::first_seat_state(first, os::wall_now());
+  }
+
   /// A later signing key retires the old servers for good. A later lineage alone would not: a lone server
   /// begins one at every start.
-  void succeed(const Predecessor& predecessor) {
-    if (has_authority_beside(predecessor.root_file))
-      authority_ = read_authority(predecessor.root_file.parent_path());
-    lineage_ = cluster::lineage_after(predecessor.above_lineage, os::wall_now());
-    signing_key_ = next_signing_key(predecessor.root_file, predecessor.above_serial);
-    root_ = change_root_key(predecessor.root_file,
-                            [&](settings::RootKey& key) { key.has_seats |= feed_.encrypted; });
-    controls_.key_serial = signing_key_.serial;
+  void succeed(const OperatorsWord& word) {
+    const SettledState settled = settle_authority(feed_.settings, first_checkpoint(), Past::kRebuilt,
+                                                  memories_beside(word.root_file, root_.feed), word);
+    state_ = sequencer::decode_server_state(settled.state.server_state);
+    lines_ = settled.lines;
+    if (has_authority_beside(word.root_file)) authority_ = read_authority(word.root_file.parent_path());
+    lineage_ = cluster::lineage_after(settled.heard.lineage, os::wall_now());
+    signing_key_ = next_signing_key(word.root_file, settled.heard.key_serial);
+    root_ = change_root_key(word.root_file,
+                            [&](settings::RootKey& key) { key.has_seats |= state_.seats.exists(); });
+    state_.controls.key_serial = signing_key_.serial;
+  }
+
+  [[nodiscard]] checkpoint::Checkpoint first_checkpoint() const {
+    return {root_.feed, lineage_, {}, feed_.store, sequencer::encode_server_state(state_), feed_.loads};
   }
 
   void write_bundle(const settings::ServerAddress& server) const {
@@ -103,10 +132,7 @@ class FeedWriter {
     os::write_file(config.signing_key_file, as_bytes(settings::signing_key_text(signing_key_)),
                    os::kPrivateFile);
     if (!config.tls) settings::write_peer_key(config.peer_key_file, peer_key_);
-    const Bytes server_state =
-        sequencer::encode_server_state({.controls = controls_, .silence = silence_, .seats = seats_});
-    start_lineage(config, {root_.feed, lineage_, {}, feed_.store, server_state, feed_.loads},
-                  config.list().names());
+    start_lineage(config, first_checkpoint(), config.list().names());
   }
 
   fs::path folder_;
@@ -114,9 +140,8 @@ class FeedWriter {
   settings::RootKey root_;
   wire::SigningKey signing_key_;
   Lineage lineage_ = cluster::kFirstLineage;
-  sequencer::Controls controls_;
-  publishers::Silence silence_;
-  seats::SeatState seats_;
+  sequencer::ServerState state_;
+  std::string lines_;
   wire::KeySeed peer_key_ = wire::random_seed();
   std::optional<cluster::CertifiedKey> authority_;
 };
@@ -149,7 +174,7 @@ void check_unused(const fs::path& folder) {
   }
 }
 
-FeedId create_feed(const fs::path& folder, NewFeed feed) {
+CreatedFeed create_feed(const fs::path& folder, NewFeed feed) {
   for (const settings::PublisherConfig& publisher : feed.settings.publishers.sections)
     publishers::check_fields(publisher.name, publisher.rights, feed.store.schema());
   os::make_folder(folder);
@@ -164,22 +189,6 @@ FeedId create_feed(const fs::path& folder, NewFeed feed) {
 
 fs::path root_key_beside(const fs::path& server_file) {
   return canonical(server_file).parent_path().parent_path() / "root.key";
-}
-
-bool lies_beside_a_server(const fs::path& root_file) {
-  const FeedId feed = settings::read_root_key(root_file).feed;
-  std::error_code unlisted;
-  return std::ranges::any_of(fs::directory_iterator(fs::absolute(root_file).parent_path(), unlisted),
-                             [&](const fs::directory_entry& bundle) {
-                               return is_claimed({.feed = feed, .data_folder = bundle.path() / "data"});
-                             });
-}
-
-bool has_credentials_beside(const fs::path& root_file) {
-  std::error_code unlisted;
-  return std::ranges::any_of(
-      fs::directory_iterator(fs::absolute(root_file).parent_path(), unlisted),
-      [](const fs::directory_entry& each) { return each.path().extension() == ".credential"; });
 }
 
 settings::RootKey change_root_key(const fs::path& root_file,

@@ -4,16 +4,9 @@
 #include "server/checkpoint/checkpoint.h"
 #include "server/cluster/certificates.h"
 #include "server/loads/load_state.h"
-#include "server/settings/key_files.h"
+#include "tools/admin/authority.h"
 
 namespace kestrel::admin {
-
-/// The feed whose id, root key and terminals a new one takes over.
-struct Predecessor {
-  std::filesystem::path root_file;
-  std::uint32_t above_serial = 0;  ///< The signing key in use, if `root_file` is older than that.
-  Lineage above_lineage = 0;       ///< A lineage that terminals have heard, if the clock is behind it.
-};
 
 struct NewFeed {
   std::string settings_text;
@@ -21,7 +14,8 @@ struct NewFeed {
   store::ChannelStores store;
   std::optional<std::filesystem::path> popularity_file;
   bool tls = false;
-  std::optional<Predecessor> predecessor;
+  /// Of the feed whose id, root key and terminals this one takes over.
+  std::optional<OperatorsWord> predecessor;
   loads::LoadState loads;
   bool encrypted = false;
 };
@@ -29,8 +23,13 @@ struct NewFeed {
 /// Throws InputError unless the folder is missing or empty.
 void check_unused(const std::filesystem::path& folder);
 
+struct CreatedFeed {
+  FeedId id = 0;
+  std::string lines;  ///< For the operator of a rebuild.
+};
+
 /// Fills an unused folder. If it fails, it leaves the folder empty.
-FeedId create_feed(const std::filesystem::path& folder, NewFeed feed);
+CreatedFeed create_feed(const std::filesystem::path& folder, NewFeed feed);
 
 /// From authority.pem and authority.key.
 cluster::CertifiedKey read_authority(const std::filesystem::path& folder);
@@ -43,11 +42,6 @@ settings::TlsFiles write_certificates(const std::filesystem::path& folder,
 
 /// Where `kestrel create` put the root key, for a bundle that has not been moved.
 std::filesystem::path root_key_beside(const std::filesystem::path& server_file);
-/// Whether a server has run from a bundle beside that root key. `kestrel seats prepare` marks such a file,
-/// while one that is kept elsewhere may be a copy from before that.
-bool lies_beside_a_server(const std::filesystem::path& root_file);
-/// Whether a publisher's credential is in that file's folder, where `kestrel publisher` puts them.
-bool has_credentials_beside(const std::filesystem::path& root_file);
 /// Rewrites the file with what `change` makes of its key, and gives that.
 settings::RootKey change_root_key(const std::filesystem::path& root_file,
                                   const std::function<void(settings::RootKey&)>& change);

@@ -67,11 +67,6 @@ void claim_data_folder(const settings::ServerConfig& server) {
   }
 }
 
-bool is_claimed(const settings::ServerConfig& server) {
-  std::error_code unreadable;
-  return exists(mark_of(server), unreadable);
-}
-
 void check_data_folder(const settings::ServerConfig& server) {
   refuse_another_feed(server);
   refuse_root_for_another_user(server);

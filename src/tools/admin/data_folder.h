@@ -7,8 +7,6 @@ namespace kestrel::admin {
 
 /// Call before a server uses the folder. Marks it as this feed's, or throws InputError if it is another's.
 void claim_data_folder(const settings::ServerConfig& server);
-/// Whether a server has ever started with that folder.
-bool is_claimed(const settings::ServerConfig& server);
 
 /// Call before a tool uses the folder. Throws InputError if it is another feed's, or if the server's user
 /// could not read what this process would write.

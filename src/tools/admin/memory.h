@@ -13,6 +13,10 @@ struct Memory {
   sequencer::ServerState state;
   ChannelTable channels;
   bool is_live = false;  ///< It is the running feed's, so it has missed nothing of its history.
+
+  [[nodiscard]] bool began_with(const Memory& other) const {
+    return state.first_stamp == other.state.first_stamp;
+  }
 };
 
 Memory memory_of(const checkpoint::Checkpoint& state);

@@ -49,6 +49,15 @@ void record_seats(const std::filesystem::path& root_file) {
   }
 }
 
+void require_current_key(const settings::ServerConfig& server, std::uint32_t current) {
+  const std::uint32_t held = settings::read_best_signing_key(server).serial;
+  if (held >= current) return;
+  throw InputError(
+      fmt::format("{} holds key {}, which key {} has retired, so terminals would refuse it. Put that key, or "
+                  "a new one from `kestrel rotate-key`, in every server's bundle, and run this again",
+                  server.signing_key_file.string(), held, current));
+}
+
 std::string describe_loss(const std::optional<cluster::LogPosition>& log) {
   if (!log) return "gives up whatever its disk holds";
   return fmt::format("gives up lineage {}, which has reached version {}", log->branch, log->head);
@@ -221,6 +230,7 @@ SettledState Restoration::settle(checkpoint::Checkpoint state, Past past, Operat
   }
   word.heard.key_serial = std::max(word.heard.key_serial, uplink::read_highest_air(config_).key_serial);
   if (!memories_) memories_ = recall();
+  require_current_key(config_, current_key_serial(memory_of(state), *memories_, word));
   return settle_authority(config_, std::move(state), past, *memories_, word);
 }
 

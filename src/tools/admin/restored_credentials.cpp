@@ -95,22 +95,36 @@ void keep_only(PublisherTable& table, const std::string& name, const publishers:
 }  // namespace
 
 void keep_revocations(const Memory& present, Memory& backup) {
-  sequencer::ServerState& state = backup.state;
-  PublisherTable& table = state.controls.publishers;
-  const sequencer::ServerState& known = present.state;
-  PublisherTable other = known.controls.publishers;
+  PublisherTable& table = backup.state.controls.publishers;
+  PublisherTable other = present.state.controls.publishers;
+  // A rebuild has a later key. Anything else that began by itself is the first bundles, started again.
+  const bool began_again = !present.began_with(backup) && present.state.controls.key_serial <=
+                                                              std::max(backup.state.controls.key_serial, 1U);
   // Revisions of two histories cannot be compared, and the later history has what the operator did last.
   const bool is_later =
-      other.revision > 0 && (table.revision == 0 || std::pair(present.lineage, other.revision) >
-                                                        std::pair(backup.lineage, table.revision));
+      other.revision > 0 &&
+      (table.revision == 0 || (!began_again && std::pair(present.lineage, other.revision) >
+                                                   std::pair(backup.lineage, table.revision)));
   if (is_later) {
     std::swap(table, other);
     // A later history with fewer changes began from an older disk.
     if (table.revision < other.revision) keep_common_rights(table, other);
     add_forgotten(table, other);
+  } else if (began_again && other.revision > 1) {
+    keep_common_rights(table, other);
   }
   if (table.revision == 0) add_earlier(table, other);
   table.revoked.merge(other.revoked);
+  keep_refusals(present, backup);
+}
+
+void keep_refusals(const Memory& present, Memory& backup) {
+  sequencer::ServerState& state = backup.state;
+  const sequencer::ServerState& known = present.state;
+  PublisherTable& table = state.controls.publishers;
+  const PublisherTable& other = known.controls.publishers;
+  if (table.is_open() && !other.is_open()) table.revision = 1;
+  table.revoked.insert(other.revoked.begin(), other.revoked.end());
   for (auto& [id, publisher] : table.rows) {
     state.silence.recall(id, known.silence.conduct_of(id));
     std::erase_if(publisher.credentials, [&](const publishers::CredentialHash& credential) {

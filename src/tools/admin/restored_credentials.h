@@ -8,6 +8,8 @@ namespace kestrel::admin {
 /// Gives `backup` the publishers of the feed's `present` state, if those are later, and all that either knows
 /// of revocations and of each publisher's conduct.
 void keep_revocations(const Memory& present, Memory& backup);
+/// Gives it only the revocations, the need for a login and that conduct.
+void keep_refusals(const Memory& present, Memory& backup);
 
 struct SettledPublishers {
   std::vector<std::string> good;

@@ -46,7 +46,7 @@ std::vector<seats::Grant> read_grants(const std::filesystem::path& list, const C
 
 /// For a feed of whose seats nothing is known.
 void require_clear_feed(const OperatorsWord& word, bool knows_all) {
-  if (knows_all && !word.seat_list.empty()) {
+  if (knows_all && (word.encrypted || !word.seat_list.empty())) {
     throw InputError(
         "the running feed has no seats, so it would air in the clear. If it has ever been encrypted, give "
         "the "
@@ -56,10 +56,27 @@ void require_clear_feed(const OperatorsWord& word, bool knows_all) {
     throw InputError(
         "neither that state nor these servers have the seats' keys. Give the feed's root.key as --root");
   }
-  if (knows_all || word.root_is_in_service || word.clear_air) return;
+  if (knows_all || word.clear_air) return;
   throw InputError(
       "nothing here shows that the feed has not been encrypted since that state. If it has, give its "
-      "root.key as --root and its list of seats as --seats. If not, add --clear-air");
+      "root.key as --root and its list of seats as --seats. To vouch that it has not, add --clear-air");
+}
+
+/// The operator's list has a row without channels for each number that was cut off.
+void count_as_used(seats::SeatState& state) {
+  std::vector<seats::SeatRow> rows(state.rows().begin(), state.rows().end());
+  for (seats::SeatRow& row : rows) row.gained_at = std::max<std::uint64_t>(row.gained_at, 1);
+  state.table = std::make_shared<const std::vector<seats::SeatRow>>(std::move(rows));
+}
+
+/// For a feed of whose latest seats no server knows.
+void require_used_numbers(const OperatorsWord& word, std::span<const seats::Grant> grants) {
+  if (word.lists_used_numbers || std::ranges::count(grants, ChannelSet(), &seats::Grant::channels) > 0)
+    return;
+  throw InputError(
+      "no server knows which numbers have had a seat, and an old file would work again if its number were "
+      "given out. List those that were cut off with no channels, as `kestrel seats list` does. To vouch that "
+      "the list lacks none, add --confirm-numbers");
 }
 
 }  // namespace
@@ -69,11 +86,13 @@ std::string settle_seats(const settings::ServerConfig& config, const ChannelTabl
   seats::SeatState& own = restored.state.seats;
   const Memory* latest = &restored;
   bool was_encrypted = own.is_encrypting();
+  bool is_remembered = past == Past::kOfAnotherFeed;
   for (const Memory& each : memories) {
     was_encrypted = was_encrypted || each.state.seats.is_encrypting();
-    const bool is_later =
-        each.is_live || std::pair(each.lineage, each.version) > std::pair(restored.lineage, restored.version);
-    if (each.state.seats.exists() && (is_later || !own.exists())) latest = &each;
+    const auto order =
+        std::pair(each.lineage, each.version) <=> std::pair(restored.lineage, restored.version);
+    if (each.state.seats.exists() && (each.is_live || std::is_gt(order) || !own.exists())) latest = &each;
+    is_remembered = is_remembered || (each.state.first_stamp && each.began_with(restored));
   }
   if (was_encrypted && word.clear_air)
     throw InputError("the feed has been encrypted, which cannot be undone: leave out --clear-air");
@@ -94,18 +113,23 @@ std::string settle_seats(const settings::ServerConfig& config, const ChannelTabl
     require_clear_feed(word, knows_all);
     return "The air is clear, since nothing here knows of any seats.\n";
   }
-  const bool is_surely_clear = word.clear_air || latest->is_live;
-  change.encrypts = was_encrypted || !is_surely_clear;
+  // A feed that was only prepared must not be encrypted by accident either, since that is for good.
+  const bool is_unknown = !was_encrypted && !latest->is_live && !word.encrypted && !word.clear_air;
+  const std::string question =
+      "add --encrypted if `kestrel seats encrypt` has ever been run, and --clear-air if the feed was only "
+      "prepared";
   if (word.seat_list.empty()) {
-    throw InputError(fmt::format(
-        "seats may have been cut off since that state. Give the current list of seats as --seats{}",
-        was_encrypted || is_surely_clear ? ""
-                                         : ". That ENCRYPTS THE AIR FOR GOOD, so add --clear-air too if "
-                                           "`kestrel seats encrypt` has never been run"));
+    throw InputError(
+        "seats may have been cut off since that state. Give the current list of seats as --seats" +
+        (is_unknown ? ", and " + question : ""));
   }
-  change.grants = read_grants(word.seat_list, channels, latest->channels);
+  if (is_unknown) throw InputError("nothing here shows whether the air was encrypted: " + question);
+  change.encrypts = was_encrypted || word.encrypted;
+  change.grants = read_grants(word.seat_list, channels, past == Past::kRebuilt ? channels : latest->channels);
+  if (!is_remembered) require_used_numbers(word, change.grants);
   require_confirmed_returns(known, change.grants, word.confirmed_returns);
   own = seats::first_seat_state(change, os::wall_now());
+  if (!knows_all) count_as_used(own);
   keep_used_numbers(known, own);
   if (!change.encrypts) return "THE AIR IS CLEAR until you run `kestrel seats encrypt`.\n";
   return fmt::format("The air is encrypted. The {} seats get new keys, which air in about {:.0f} s.\n",

@@ -9,6 +9,7 @@
 #include "tools/admin/create_feed.h"
 #include "tools/admin/settings_text.h"
 #include "tools/cli/air_flags.h"
+#include "tools/cli/lineage_flags.h"
 #include "tools/cli/market_file.h"
 #include "tools/cli/progress_bar.h"
 #include "tools/cli/source_draft.h"
@@ -24,9 +25,7 @@ struct Create {
   std::string settings_file;
   bool print_settings = false;
   bool tls = false;
-  bool encrypted = false;
-  bool clear_air = false;
-  admin::Predecessor predecessor;
+  admin::OperatorsWord word;
   admin::FeedOptions options;
   MarketFlags market_flags;
   TrafficFlags traffic;
@@ -40,7 +39,6 @@ struct Create {
     app.add_option("--popularity", popularity_file, "A CSV file of keys and weights")
         ->check(CLI::ExistingFile);
     app.add_flag("--tls", tls, "Use TLS on loopback too. Off loopback it is always used");
-    app.add_flag("--encrypted", encrypted, "Encrypt the air, so that only terminals with a seat can read it");
     auto* file = app.add_option("--config", settings_file, "A settings file, in place of the options below");
     file->check(CLI::ExistingFile);
     app.add_flag("--print-config", print_settings, "Print a commented settings file to start from, and stop")
@@ -57,40 +55,13 @@ struct Create {
     const auto add = [&app](const char* name, auto& value, const char* help) {
       return app.add_option(name, value, help)->group("Rebuilding a feed");
     };
-    CLI::Option* root = add("--root", predecessor.root_file,
-                            "The root.key of a feed to replace. Its terminals need no new file");
+    CLI::Option* root =
+        add("--root", word.root_file, "The root.key of a feed to replace. Its terminals need no new file");
     root->check(CLI::ExistingFile);
-    add("--above-serial", predecessor.above_serial, "The serial in use, if this root.key is older than that")
+    add("--above-serial", word.heard.key_serial, "The serial in use, if this root.key is older than that")
         ->check(CLI::Range(0U, UINT32_MAX / 2))
         ->needs(root);
-    add("--above-lineage", predecessor.above_lineage,
-        "A lineage that terminals have heard, if this machine's clock is behind it")
-        ->check(CLI::Range(Lineage{0}, Lineage{1} << 62U))
-        ->needs(root);
-    app.add_flag("--clear-air", clear_air, "You vouch that the feed has never been encrypted")
-        ->group("Rebuilding a feed")
-        ->needs(root)
-        ->excludes("--encrypted");
-  }
-
-  [[nodiscard]] bool must_encrypt() const {
-    if (encrypted || predecessor.root_file.empty()) return encrypted;
-    const bool has_seats = settings::read_root_key(predecessor.root_file).has_seats;
-    if (has_seats && clear_air)
-      throw InputError("the rebuild of a feed with seats is encrypted: leave out --clear-air");
-    if (has_seats || clear_air || admin::lies_beside_a_server(predecessor.root_file)) return has_seats;
-    throw InputError(
-        "this root.key may be a copy from before the feed was encrypted. If the feed has seats, add "
-        "--encrypted. If not, add --clear-air");
-  }
-
-  void check_stays_closed(const settings::ServerConfig& settings) const {
-    if (predecessor.root_file.empty() || !settings.on_loopback() || !settings.publishers.sections.empty() ||
-        !settings.publishers.revoked.empty() || !admin::has_credentials_beside(predecessor.root_file))
-      return;
-    throw InputError(
-        "anybody may publish with these settings, but there are credentials beside root.key. Add what "
-        "`kestrel publisher list --toml` prints, or move those files away if the feed never had any");
+    for (CLI::Option* option : declare_word(app, word)) option->group("Rebuilding a feed")->needs(root);
   }
 
   std::vector<CLI::Option*> declare_settings(CLI::App& app) {
@@ -116,7 +87,7 @@ struct Create {
   [[nodiscard]] store::ChannelStores initial_store(const broadcast::AirSettings& air,
                                                    loads::LoadState& loads) const {
     const Market market = market_flags.read(air);
-    market.check_mark(!predecessor.root_file.empty());
+    market.check_mark(!word.root_file.empty());
     const ProgressBar bar("Building the pages");
     std::future<void> ledger = std::async(std::launch::async, [&] { loads = market.build_loads(); });
     store::ChannelStores store = market.build_store();
@@ -138,19 +109,17 @@ struct Create {
     if (folder.empty() || market_flags.schema_file.empty())
       throw InputError("a folder and --schema are required");
     admin::check_unused(folder);
-    const bool encrypts = must_encrypt();
-    check_stays_closed(settings);
     // A bad file is refused here, and not when a server starts.
     if (!popularity_file.empty()) uplink::read_popular_keys(popularity_file, 1);
     loads::LoadState loads;
     admin::NewFeed feed{text, settings, initial_store(settings.air.settings, loads), std::nullopt,
                         tls || !settings.on_loopback()};
     feed.loads = std::move(loads);
-    feed.encrypted = encrypts;
+    feed.encrypted = word.encrypted;
     if (!popularity_file.empty()) feed.popularity_file = popularity_file;
-    if (!predecessor.root_file.empty()) {
-      feed.predecessor = predecessor;
-      feed.tls = feed.tls || admin::has_authority_beside(predecessor.root_file);
+    if (!word.root_file.empty()) {
+      feed.predecessor.emplace(word).root = settings::read_root_key(word.root_file);
+      feed.tls = feed.tls || admin::has_authority_beside(word.root_file);
     }
     const std::size_t records = feed.store.record_count();
     const sizing::Traffic updates = traffic.read(feed.store.schema());
@@ -162,10 +131,12 @@ struct Create {
                                                                sizing::Detail::kTwoLines);
                                                          }))
                     : "";
-    const FeedId id = with_progress("Writing the bundles", [&] { return admin::create_feed(folder, feed); });
+    const auto [id, lines] =
+        with_progress("Writing the bundles", [&] { return admin::create_feed(folder, feed); });
     fmt::print("Created feed {} with {} records in {}\n", config::feed_id_text(id), records, folder);
     fmt::print("{}", outlook);
     describe_files(feed);
+    fmt::print("{}", lines);
     // The process ends without destroying this, which saves seconds.
     static const store::ChannelStores kKept = std::move(feed.store);
     return 0;
@@ -192,7 +163,7 @@ struct Create {
       fmt::print("Channel {} has {} records, at {}\n", channels.name(channel),
                  feed.store[channel].record_count(), feed.settings.air.line_of(channel).address.to_string());
     }
-    if (feed.encrypted)
+    if (feed.encrypted && !feed.predecessor)
       fmt::print("The air is encrypted. No terminal reads it until `kestrel seats apply` lists its seat\n");
     if (feed.predecessor) fmt::print("Stop the old servers first. These retire their signing key\n");
     if (!feed.settings.air.multicast) {

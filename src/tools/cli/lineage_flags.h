@@ -7,6 +7,9 @@
 
 namespace kestrel::cli {
 
+/// Those that a rebuild takes too. Gives all but --encrypted, which also suits a new feed.
+std::vector<CLI::Option*> declare_word(CLI::App& app, admin::OperatorsWord& word);
+
 class LineageFlags {
  public:
   void declare(CLI::App& app);

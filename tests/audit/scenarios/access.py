@@ -34,7 +34,9 @@ def revoke(feed: Feed) -> None:
         feed.shut_down()
         if offline:
             site.unpack_offline_bundles()
-            refusal = site.command("restore", backup.path, "--root", feed.root_key, "--confirm-off=s2,s3")
+            refusal = site.command(
+                "restore", backup.path, "--root", feed.root_key, "--confirm-off=s2,s3", "--clear-air"
+            )
             feed.expect("a restore on old settings asks for the publishers", refusal.returncode != 0)
             feed.restore(site, backup, without=LEAVER)
         else:

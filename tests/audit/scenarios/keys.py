@@ -75,7 +75,7 @@ def change_keys(feed: Feed) -> None:
 
     feed.shut_down()
     site.unpack_offline_bundles()
-    options = "--root", feed.root_key, "--publishers", "audit", "--confirm-off=s2,s3"
+    options = "--root", feed.root_key, "--publishers", "audit", "--confirm-off=s2,s3", "--clear-air"
     refusal = site.command("restore", backup.path, *options)
     feed.expect("a restore with a retired key fails", refusal.returncode != 0)
     install(site, key, 0, 1)

@@ -34,7 +34,9 @@ def rehearse(feed: Feed, backup: Copy) -> None:
     feed.expect(
         "a rehearsal is made", succeeds("create", folder, "--schema", plan.workload / "schema.json", *where)
     )
-    feed.expect("it is restored", succeeds("restore", "--config", settings, backup.path, "--rehearsal"))
+    feed.expect(
+        "it is restored", succeeds("restore", "--config", settings, backup.path, "--rehearsal", "--clear-air")
+    )
     with subprocess.Popen([plan.kestrel, "serve", settings], stderr=subprocess.DEVNULL) as server:
         feed.expect("it is healthy", holds_within(60, lambda: succeeds("status", settings)))
         feed.faults.inflict("kill")
