@@ -463,12 +463,12 @@ def test_a_seat_with_no_channel_cannot_help_one_that_is_cut_off(make_feed, tmp_p
         pytest.fail("together they open the air")
 
 
-@known_fault("a grant gives the secrets of the whole week")
 def test_a_new_seat_cannot_read_an_earlier_recording(make_feed, tmp_path):
     feed = make_feed("--encrypted", rate=2_000_000)
     seats(feed, "apply", write_list(tmp_path, {1: "*"}))
     packets, feed_id = recording(install(feed, tmp_path, 1), tmp_path)
     seats(feed, "apply", write_list(tmp_path, {1: "*", 2: "*"}))
     install(feed, tmp_path, 2)
-    if Seat(tmp_path / "2/seat.key").open(packets, feed_id):
-        pytest.fail("it opens air from before its grant")
+    late = Seat(tmp_path / "2/seat.key")
+    assert late.open(*recording(tmp_path / "1/terminal.toml", tmp_path))
+    assert not late.open(packets, feed_id)

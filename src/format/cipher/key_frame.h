@@ -18,12 +18,14 @@ struct Wrap {
 
 struct KeyFrame {
   static constexpr std::size_t kMostHeadingBytes = 51;
+  /// Added to a channel whose key is under its package's secret for `week`, and not that for the key.
+  static constexpr std::uint32_t kUnderWeek = 1U << 20U;
 
   enum class Kind : std::uint8_t {
     // `name` is a key's.
     kCover,        ///< A hole, its difference's height, and the common secret. `week` is the key's.
     kBarredSeats,  ///< A subtree, its package, and that package's secret unless it is empty.
-    kChannelKeys,  ///< A channel, a package, and the channel's key.
+    kChannelKeys,  ///< A channel, a package, and the channel's key. See kUnderWeek.
     // `name` is a week's.
     kSeats,          ///< A subtree, its package, and that package's secret.
     kWeeklySecrets,  ///< A channel, a package, and the channel's secrets for that week and for `week`.

@@ -14,6 +14,8 @@ std::optional<Secret> opener_of(const KeyFrame& frame, const Wrap& wrap, const S
   if (frame.kind == Kind::kCover) return keys.key_of(Difference{wrap.detail, Subtree::at(wrap.place)});
   if (frame.kind == Kind::kBarredSeats || frame.kind == Kind::kSeats)
     return keys.key_of(Subtree::at(wrap.place));
+  if (wrap.place >= KeyFrame::kUnderWeek)
+    return LearntSecrets::find(learnt.weeks, frame.week, Known::package_slot(wrap.detail));
   return LearntSecrets::find(frame.kind == Kind::kChannelKeys ? learnt.keys : learnt.weeks, frame.name,
                              Known::package_slot(wrap.detail));
 }
@@ -28,7 +30,7 @@ LearntSecrets lesson_of(KeyFrame frame, LineageRank rank, const SeatKeys& keys, 
     const std::optional<Secret> opener = opener_of(frame, wrap, keys, learnt);
     if (!opener) continue;
     frame.apply(*opener, at);
-    std::uint32_t slot = frame.kind == Kind::kCover ? Known::kCommonSlot : wrap.place;
+    std::uint32_t slot = frame.kind == Kind::kCover ? Known::kCommonSlot : wrap.place % KeyFrame::kUnderWeek;
     if (frame.kind == Kind::kBarredSeats || frame.kind == Kind::kSeats) {
       lesson.package = ChannelSet::from_bits(wrap.detail);
       lesson.package_order = order;
@@ -51,7 +53,9 @@ Bytes write_seat(const SeatKeys& keys, const LearntSecrets& first) {
   Bytes bytes;
   Writer out(bytes);
   keys.write(out);
-  first.write(out);
+  // The keys come apart, where release 0.5.0 does not look.
+  LearntSecrets{first.package, first.package_order, {}, first.weeks}.write(out);
+  LearntSecrets{.keys = first.keys}.write(out);
   out.raw(wire::short_digest_of(bytes));
   return bytes;
 }
@@ -64,7 +68,7 @@ Keyring::Keyring(FeedId feed, const wire::PublicKey& root, ByteView seat, std::u
     throw InputError("the seat's file is damaged: ask the feed's operator for it again");
   Reader in(contents);
   keys_.emplace(in);
-  learnt_ = LearntSecrets::read(in);
+  while (!in.done()) learnt_.add(LearntSecrets::read(in));
   cipher_ = PacketCipher(learnt_.channel_keys());
 }
 
@@ -88,6 +92,7 @@ void Keyring::take_seal(ByteView datagram) {
   // Few frames have any news, so few signatures need checking.
   if (after == learnt_ || checker_.check(*seal) != wire::SealChecker::Verdict::kTrue) return;
   learnt_ = std::move(after);
+  learnt_.tidy();
   cipher_ = PacketCipher(learnt_.channel_keys());
   has_news_ = true;
 }
@@ -105,6 +110,7 @@ void Keyring::recall(ByteView saved) {
   Reader in(saved);
   if (!keys_ || in.fixed<Name>() != keys_->name()) return;
   learnt_.add(LearntSecrets::read(in));
+  learnt_.tidy();
   cipher_ = PacketCipher(learnt_.channel_keys());
 }
 

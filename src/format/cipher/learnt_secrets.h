@@ -34,8 +34,10 @@ struct LearntSecrets {
   ByName weeks;
 
   static std::optional<Secret> find(const ByName& among, Name name, std::uint32_t slot);
-  /// Keeps only the latest few keys and weeks.
   void add(const LearntSecrets& more);
+  /// Keeps only the latest few keys and weeks, and of their steps only those that are needed. It may hash for
+  /// long, so call it only once all that was added is known to be true.
+  void tidy();
   /// All that follow from these, the latest last.
   [[nodiscard]] std::vector<ChannelKey> channel_keys() const;
 

@@ -30,8 +30,10 @@ PacketCipher::PacketCipher(std::span<const ChannelKey> keys) {
 
 Keystream* PacketCipher::find(std::uint8_t channel, std::uint16_t tag) {
   for (Held& each : held_) {
-    if (each.key.channel != channel || tag_of(each.key.name) != tag) continue;
-    return each.stream ? &*each.stream : &each.stream.emplace(each.key.key);
+    const auto step = static_cast<std::uint16_t>(tag - tag_of(each.key.name));
+    if (each.key.channel != channel || step > kMostKeySteps) continue;
+    if (!each.streams.contains(step)) each.streams.emplace(step, stepped(each.key.key, step));
+    return &each.streams.at(step);
   }
   return nullptr;
 }

@@ -1,6 +1,8 @@
 // Enciphers finished packets, and gives them back. Their integrity rests on the signatures inside.
 #pragma once
 
+#include <map>
+
 #include "format/cipher/secret.h"
 #include "format/wire/packet.h"
 
@@ -18,7 +20,7 @@ struct ChannelKey {
 /// One thread at a time may use it.
 class PacketCipher {
  public:
-  /// Of two keys with one tag and channel, the later counts.
+  /// Each key stands for its later steps too. Of two with one tag and channel, the later counts.
   explicit PacketCipher(std::span<const ChannelKey> keys = {});
 
   /// Makes the packet wire::kCipherBytes longer. It must have the key for the packet's channel.
@@ -31,7 +33,7 @@ class PacketCipher {
  private:
   struct Held {
     ChannelKey key;
-    std::optional<Keystream> stream;  ///< From its first use.
+    std::map<std::uint16_t, Keystream> streams;  ///< By step, from its first use.
   };
   Keystream* find(std::uint8_t channel, std::uint16_t tag);
 

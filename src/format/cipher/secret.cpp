@@ -41,6 +41,11 @@ Name name_of(const Secret& secret) { return Reader(derive(secret, "name")).fixed
 
 Secret channel_key(const Secret& weekly, const Secret& common) { return derive(weekly, "key", 0, common); }
 
+Secret stepped(Secret secret, std::uint64_t steps) {
+  for (; steps > 0; --steps) secret = derive(secret, "step");
+  return secret;
+}
+
 Keystream::Keystream(const Secret& key) : context_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free) {
   if (!context_) throw std::bad_alloc();
   require_success(EVP_EncryptInit_ex2(context_.get(), EVP_aes_128_ctr(), key.data(), nullptr, nullptr));

@@ -22,6 +22,12 @@ Secret derive(ByteView parent, std::string_view label, std::uint64_t number = 0,
 Name name_of(const Secret& secret);
 /// Only a seat that has both may read the channel.
 Secret channel_key(const Secret& weekly, const Secret& common);
+/// Each grant takes the week's secrets and the channels' keys a step on, which cannot be retraced. Their
+/// names rise by one.
+Secret stepped(Secret secret, std::uint64_t steps);
+/// Of one key. A seat follows these by the packets alone.
+inline constexpr std::uint16_t kMostKeySteps = 15;
+inline constexpr std::uint32_t kMostWeekSteps = 1U << 24U;
 
 /// One thread at a time may use it.
 class Keystream {

@@ -48,7 +48,8 @@ bool KeyGate::awaits_seats(const seats::SeatState& state, std::span<const peers:
   if (wait_after_restore_ < kOnAirDeadline / 2 ||
       state.week_age >= kMostTurnsAfterRestore * wait_after_restore_)
     return false;
-  if (!all_seats_heard_ && has_been_heard(monitors, state.week.name(), 1)) all_seats_heard_ = state.week_age;
+  if (!all_seats_heard_ && has_been_heard(monitors, cipher::name_of(state.week.secret), 1))
+    all_seats_heard_ = state.week_age;
   return !all_seats_heard_ || state.week_age < *all_seats_heard_ + weekly_turn_ - kOnAirDeadline / 2;
 }
 

@@ -23,7 +23,7 @@ void AirCipher::follow(const SeatState& state) {
 
 void AirCipher::encipher(std::span<Bytes> datagrams) {
   if (!state_.current) return;
-  const cipher::Name name = state_.current->name();
+  const cipher::Name name = state_.current->name() + state_.current->step;
   const Secret nonce_key = state_.current->for_nonces();
   for (Bytes& datagram : datagrams) cipher_.encipher(datagram, name, nonce_key);
 }

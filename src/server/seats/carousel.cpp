@@ -9,7 +9,7 @@ namespace kestrel::seats {
 using cipher::Subtree;
 
 Carousel Carousel::of_key(const SeatState& state, const AirKey& key) {
-  Carousel carousel(state, key);
+  Carousel carousel(state, {key});
   const auto is_barred = [&](const SeatRow& row) { return row.barred_through >= key.week.number; };
   std::vector<Seat> barred{0};
   for (const SeatRow& row : state.rows()) {
@@ -28,14 +28,24 @@ Carousel Carousel::of_recent_grants(const SeatState& state) {
   for (const SeatRow& row : state.rows()) counts[row.gained_at] += pays(row) ? 1 : 0;
   std::set<std::uint64_t> recent;
   for (std::size_t room = kMostRecentGrants; const auto& [revision, count] : counts) {
-    if (count > room) continue;
-    room -= count;
+    const bool is_fresh =
+        state.current && state.current->announced_at > 0 && revision > state.current->announced_at;
+    if (count > (is_fresh ? kMostRecentGrants : room)) continue;
+    room -= std::min(room, count);
     recent.insert(revision);
   }
-  Carousel carousel(state);
+  Carousel carousel(state, state.keys_before_grant());
   carousel.add_seats(Kind::kSeats,
                      [&](const SeatRow& row) { return pays(row) && recent.contains(row.gained_at); });
+  const std::size_t seats = carousel.size();
   carousel.add_packages(Kind::kWeeklySecrets, pays);
+  const std::vector weekly(carousel.items_.begin() + static_cast<std::ptrdiff_t>(seats),
+                           carousel.items_.end());
+  for (std::size_t key = 0; key < carousel.keys_.size(); ++key) {
+    for (const Item& item : weekly)
+      carousel.items_.push_back({item.place + cipher::KeyFrame::kUnderWeek, item.detail, Kind::kChannelKeys,
+                                 static_cast<std::uint8_t>(key)});
+  }
   return carousel;
 }
 
@@ -81,33 +91,41 @@ std::pair<cipher::Wrap, Secret> Carousel::wrap_of(const Item& item) const {
     return cipher::Wrap{item.place, item.detail, sizeof...(secrets), {secrets...}};
   };
   const ChannelSet package = ChannelSet::from_bits(item.detail);
-  const auto channel = static_cast<ChannelIndex>(item.place);
+  const auto channel = static_cast<ChannelIndex>(item.place % cipher::KeyFrame::kUnderWeek);
   const Subtree subtree = Subtree::at(item.place);
   switch (item.kind) {
     case Kind::kCover:
-      return {wrap(key_.common), key_of(state_.master, cipher::Difference{item.detail, subtree})};
+      return {wrap(keys_[item.key].common), key_of(state_.master, cipher::Difference{item.detail, subtree})};
     case Kind::kBarredSeats:
-      return {package.empty() ? wrap() : wrap(key_.of_package(package)), key_of(state_.master, subtree)};
+      return {package.empty() ? wrap() : wrap(keys_[item.key].of_package(package)),
+              key_of(state_.master, subtree)};
     case Kind::kChannelKeys:
-      return {wrap(key_.of_channel(channel)), key_.of_package(package)};
+      return {wrap(keys_[item.key].of_channel(channel)),
+              item.place == channel ? keys_[item.key].of_package(package) : state_.week.of_package(package)};
     case Kind::kSeats:
       return {wrap(state_.week.of_package(package)), key_of(state_.master, subtree)};
     case Kind::kWeeklySecrets:
       break;
   }
-  return {wrap(state_.week.of_channel(channel), state_.next_week.of_channel(channel)),
+  return {wrap(state_.week.channels[channel], state_.next_week.channels[channel]),
           state_.week.of_package(package)};
 }
 
+cipher::KeyFrame Carousel::heading_of(const Item& item) const {
+  if (item.kind >= Kind::kSeats)
+    return {item.kind, state_.revision, state_.week.name(), state_.next_week.name()};
+  const AirKey& key = keys_[item.key];
+  if (item.kind == Kind::kCover) return {item.kind, state_.revision, key.name(), key.week.name()};
+  return {item.kind, state_.revision, key.name() + key.step, state_.week.name()};
+}
+
 cipher::KeyFrame Carousel::frame_at(std::size_t first, std::size_t room) const {
-  const Kind kind = first < items_.size() ? items_[first].kind : Kind::kSeats;
-  const bool is_weekly = kind >= Kind::kSeats;
-  cipher::KeyFrame frame{kind, state_.revision, is_weekly ? state_.week.name() : key_.name(),
-                         (is_weekly ? state_.next_week : key_.week).name()};
+  const Item head = first < items_.size() ? items_[first] : Item();
+  cipher::KeyFrame frame = heading_of(head);
   std::vector<Secret> keys;
   std::size_t end = first;
   for (std::size_t bytes = cipher::KeyFrame::kMostHeadingBytes;
-       end < items_.size() && items_[end].kind == kind; ++end) {
+       end < items_.size() && items_[end].kind == head.kind && items_[end].key == head.key; ++end) {
     const auto [wrap, key] = wrap_of(items_[end]);
     bytes += cipher::Wrap::kMostBytesBesideSecrets + wrap.count * sizeof(Secret);
     if (bytes > room) break;

@@ -15,7 +15,7 @@ class Carousel {
  public:
   /// All that any seat needs for that key, beside its weekly secrets.
   static Carousel of_key(const SeatState& state, const AirKey& key);
-  /// The latest grants, and every package's weekly secrets.
+  /// The latest grants, every package's weekly secrets, and its keys that are from before the last grant.
   static Carousel of_recent_grants(const SeatState& state);
   /// Every seat's package.
   static Carousel of_all_seats(const SeatState& state);
@@ -32,17 +32,20 @@ class Carousel {
     std::uint32_t place = 0;
     std::uint16_t detail = 0;
     Kind kind = Kind::kSeats;
+    std::uint8_t key = 0;  ///< Among `keys_`, unless it is a week's.
   };
 
-  explicit Carousel(const SeatState& state, const AirKey& key = {}) : state_(state), key_(key) {}
+  explicit Carousel(const SeatState& state, std::vector<AirKey> keys = {})
+      : state_(state), keys_(std::move(keys)) {}
   /// The fewest subtrees that hold just the chosen seats, each with one package.
   void add_seats(Kind kind, const std::function<bool(const SeatRow&)>& is_chosen);
   void add_packages(Kind kind, const std::function<bool(const SeatRow&)>& is_chosen);
+  [[nodiscard]] cipher::KeyFrame heading_of(const Item& item) const;
   /// The wrap in the clear, and its key.
   [[nodiscard]] std::pair<cipher::Wrap, Secret> wrap_of(const Item& item) const;
 
   SeatState state_;
-  AirKey key_;
+  std::vector<AirKey> keys_;
   std::vector<Item> items_;
   bool lists_all_ = false;
 };

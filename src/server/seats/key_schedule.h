@@ -7,33 +7,51 @@
 namespace kestrel::seats {
 
 struct Week {
-  std::uint32_t number = 0;
-  cipher::Secret secret{};  ///< It never airs.
-
-  [[nodiscard]] cipher::Name name() const { return cipher::name_of(secret); }
-  [[nodiscard]] cipher::Secret of_channel(ChannelIndex channel) const {
-    return cipher::derive(secret, "channel", channel);
+  Week() = default;
+  Week(std::uint32_t own_number, const cipher::Secret& own_secret) : number(own_number), secret(own_secret) {
+    for (const ChannelIndex channel : ChannelSet::every())
+      channels[channel] = cipher::derive(secret, "channel", channel);
   }
+
+  void go_on(std::uint32_t steps) {
+    step += steps;
+    for (cipher::Secret& each : channels) each = cipher::stepped(each, steps);
+  }
+  [[nodiscard]] cipher::Name name() const { return cipher::name_of(secret) + step; }
   [[nodiscard]] cipher::Secret of_package(ChannelSet package) const {
-    return cipher::derive(secret, "package", package.bits());
+    return cipher::derive(secret, "package", std::uint64_t{step} << kMaxChannels | package.bits());
   }
   bool operator==(const Week&) const = default;
+
+  std::uint32_t number = 0;
+  cipher::Secret secret{};  ///< It never airs.
+  std::uint32_t step = 0;
+  std::array<cipher::Secret, kMaxChannels> channels{};
 };
 
 /// One key for each channel. They change together.
 struct AirKey {
-  Week week;
-  cipher::Secret common{};  ///< It airs for every seat that is not barred.
+  Week week;                       ///< As it was when the key was announced.
+  cipher::Secret common{};         ///< It airs for every seat that is not barred.
+  std::uint16_t step = 0;          ///< Only the key in use takes any.
+  std::uint64_t announced_at = 0;  ///< A revision of the seats.
 
+  /// That of its first step.
   [[nodiscard]] cipher::Name name() const { return cipher::name_of(common); }
+  [[nodiscard]] cipher::Secret first_of_channel(ChannelIndex channel) const {
+    return cipher::channel_key(week.channels[channel], common);
+  }
   [[nodiscard]] cipher::Secret of_channel(ChannelIndex channel) const {
-    return cipher::channel_key(week.of_channel(channel), common);
+    return cipher::stepped(first_of_channel(channel), step);
   }
   /// For the barred seats that still have that package.
   [[nodiscard]] cipher::Secret of_package(ChannelSet package) const {
-    return cipher::derive(week.secret, "barred", package.bits(), common);
+    return cipher::derive(week.secret, "barred", std::uint64_t{step} << kMaxChannels | package.bits(),
+                          common);
   }
-  [[nodiscard]] cipher::Secret for_nonces() const { return cipher::derive(week.secret, "nonce", 0, common); }
+  [[nodiscard]] cipher::Secret for_nonces() const {
+    return cipher::derive(week.secret, "nonce", step, common);
+  }
   bool operator==(const AirKey&) const = default;
 };
 

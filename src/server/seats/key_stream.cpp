@@ -11,6 +11,8 @@ using namespace std::chrono_literals;
 constexpr double kCalmPartOfRate = 0.7;
 constexpr double kCurrentShare = 0.25;
 constexpr double kRecentShare = 0.125;
+/// Theirs for some seconds after a grant, which the others make room for.
+constexpr double kFreshShare = 0.5;
 constexpr double kAllSeatsShare = 1 - kComingShare - kCurrentShare - kRecentShare;
 constexpr double kUrgentPartOfAir = 0.8;
 constexpr double kUrgentShare = (kCurrentShare + kRecentShare) * kUrgentPartOfAir / (1 - kUrgentPartOfAir);
@@ -30,11 +32,12 @@ double bytes_of(const Carousel& carousel) {
 KeyPlan::KeyPlan(const SeatState& state)
     : rate(state.key_rate * (state.coming.empty() ? kCalmPartOfRate : 1)),
       calm_rate_(state.key_rate * kCalmPartOfRate),
+      recent_share_(state.keys_before_grant().empty() ? kRecentShare : kFreshShare),
       // Only a restore has seats in its first revision.
       follows_restore_(state.current && state.week.number == 1 &&
                        std::ranges::count(state.rows(), 1U, &SeatRow::gained_at) > 0) {
   parts.push_back({0, Carousel::of_all_seats(state), kAllSeatsShare, kLeastOtherTurn});
-  parts.push_back({1, Carousel::of_recent_grants(state), kRecentShare, kLeastOtherTurn});
+  parts.push_back({1, Carousel::of_recent_grants(state), recent_share_, kLeastOtherTurn});
   if (const std::optional<AirKey>& key = state.current)
     parts.push_back({key->name(), Carousel::of_key(state, *key), kCurrentShare, kLeastCurrentTurn});
   calm_parts_ = parts.size();
@@ -63,7 +66,7 @@ Duration KeyPlan::turn_of_weekly_secrets() const {
 
 void KeyPlan::hurry(Urgent urgent) {
   parts[0].share = urgent == Urgent::kPackages ? kUrgentShare : kAllSeatsShare;
-  parts[1].share = urgent == Urgent::kWeeklySecrets ? kUrgentShare : kRecentShare;
+  parts[1].share = urgent == Urgent::kWeeklySecrets ? kUrgentShare : recent_share_;
 }
 
 std::optional<Bytes> KeyStream::take(const KeyPlan& plan, std::size_t room, double most_rate, Instant now,

@@ -39,6 +39,7 @@ struct KeyPlan {
  private:
   std::size_t calm_parts_ = 0;  ///< Those before the coming keys'.
   double calm_rate_;
+  double recent_share_;
   bool follows_restore_;
 };
 

@@ -8,7 +8,7 @@ void KeyTally::follow(const SeatState& state) {
   coming_.clear();
   for (const ComingKey& each : state.coming) coming_.push_back(each.key.name());
   const std::optional<cipher::Name> week =
-      state.week.number == 1 ? std::optional(state.week.name()) : std::nullopt;
+      state.week.number == 1 ? std::optional(cipher::name_of(state.week.secret)) : std::nullopt;
   const bool is_other_week = std::exchange(first_week_, week) != week;
   for (auto& [number, carrier] : carriers_) {
     std::erase_if(carrier.coming,
@@ -24,10 +24,14 @@ void KeyTally::take(std::uint8_t carrier, ByteView payload, Instant arrival,
   const std::optional<cipher::KeyFrame> frame = cipher::read_key_frame(payload);
   if (!frame) return;
   const auto listed = boost::icl::interval<Seat>::right_open(frame->listed_from, frame->listed_below);
-  if (frame->name == first_week_ && !contains(heard.listed, listed) && is_true()) heard.listed += listed;
+  if (first_week_ && frame->name - *first_week_ <= cipher::kMostWeekSteps &&
+      !contains(heard.listed, listed) && is_true())
+    heard.listed += listed;
   if (std::ranges::count(coming_, frame->name) == 0 || !is_true()) return;
   Wraps& wraps = heard.coming[frame->name];
   for (const cipher::Wrap& wrap : frame->wraps) {
+    if (frame->kind == cipher::KeyFrame::Kind::kChannelKeys && wrap.place >= cipher::KeyFrame::kUnderWeek)
+      return;
     const std::uint64_t id =
         (static_cast<std::uint64_t>(frame->kind) << 48U) | (std::uint64_t{wrap.detail} << 32U) | wrap.place;
     if (++wraps.hearings[id] == 2) ++wraps.heard_twice;

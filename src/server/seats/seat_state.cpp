@@ -17,7 +17,8 @@ constexpr double kAirBytesOfBarredSeat = 50;
 /// Applies one entry.
 class SeatStep {
  public:
-  SeatStep(SeatState& state, const Commit& commit) : state_(state), commit_(commit) {}
+  SeatStep(SeatState& state, const Commit& commit, KeyOrders orders = {})
+      : state_(state), commit_(commit), orders_(orders) {}
 
   void take(const SeatChange& change) {
     if (change.number != state_.changes + 1 || (!state_.exists() && !change.master)) return;
@@ -34,7 +35,7 @@ class SeatStep {
     if (change.encrypts && !state_.is_encrypting()) state_.owes_key = true;
   }
 
-  void pass_time(Version heard, bool holds_key) {
+  void pass_time(Version heard) {
     if (day() != state_.today) revise_rows({});
     if (heard != state_.heard) {
       const Duration span = std::clamp(commit_.reading() - state_.heard_at, Duration(), kLongestHeardGap);
@@ -46,9 +47,12 @@ class SeatStep {
         key.air_owed -= std::min(key.air_owed, span / std::ssize(state_.coming));
       }
     }
-    if (!holds_key && !state_.coming.empty() && state_.coming.front().is_due()) use_first_coming();
+    if (!orders_.holds_key && !state_.coming.empty() && state_.coming.front().is_due()) use_first_coming();
     const bool week_is_over = state_.week_age >= kWeek;
-    if (week_is_over && state_.current && state_.coming.empty()) state_.owes_key = true;
+    const bool is_turning =
+        !state_.coming.empty() &&
+        (orders_.is_outdated || state_.coming.back().key.week.number != state_.week.number);
+    if (week_is_over && state_.current && !is_turning) state_.owes_key = true;
     if (state_.owes_key && state_.coming.size() < kMostComingKeys &&
         (state_.coming.empty() || state_.coming.back().aired >= kLeastKeyGap))
       announce(week_is_over ? state_.next_week : state_.week);
@@ -60,7 +64,7 @@ class SeatStep {
     state_.previous = std::exchange(state_.current, key);
     ++state_.keys_used;
     ++state_.revision;
-    if (key.week == state_.week) return;
+    if (key.week.number == state_.week.number) return;
     state_.week = key.week;
     state_.next_week = {key.week.number + 1, draw()};
     state_.week_age = {};
@@ -88,7 +92,26 @@ class SeatStep {
     if (!before.covers(after)) row.gained_at = state_.revision;
     if (after.covers(before)) return;
     row.barred_through = state_.next_week.number;
+    if (!orders_.is_outdated) make_way_for_cut_off();
     state_.owes_key = state_.is_encrypting();
+  }
+
+  /// A key that only follows a grant must not hold the next one up.
+  void make_way_for_cut_off() {
+    if (state_.is_settled())
+      std::erase_if(state_.coming,
+                    [&](const ComingKey& each) { return each.key.week.number == state_.week.number; });
+    state_.lost_at = state_.revision;
+  }
+
+  /// Whoever has just gained a channel must not read what has aired. The next key needs no help to open.
+  void step_on() {
+    if (!state_.current || orders_.is_outdated) return;
+    state_.owes_key = true;
+    // Commands wait for that. Only a date that goes back does not, and it gives seats what they had.
+    if (!state_.can_grant()) return;
+    ++state_.current->step;
+    state_.week.go_on(1);
   }
 
   /// Takes the table to this entry's day too.
@@ -107,19 +130,23 @@ class SeatStep {
       old = old.subspan(is_known ? 1 : 0);
       grants = grants.subspan(is_granted ? 1 : 0);
     }
+    if (std::ranges::count(rows, state_.revision, &SeatRow::gained_at) > 0) step_on();
     state_.table = std::make_shared<const std::vector<SeatRow>>(std::move(rows));
     state_.today = day();
   }
 
   [[nodiscard]] bool is_tag_taken(const AirKey& key) const {
-    return std::ranges::any_of(state_.channel_keys(), [tag = cipher::tag_of(key.name())](const auto& other) {
-      return cipher::tag_of(other.name) == tag;
+    // A seat may try as many steps again from the last.
+    const unsigned reach = orders_.is_outdated ? 0 : 2 * cipher::kMostKeySteps;
+    return std::ranges::any_of(state_.channel_keys(), [&, name = key.name()](const auto& other) {
+      return cipher::tag_of(other.name - name + reach) <= 2 * reach;
     });
   }
 
   void announce(const Week& week) {
     AirKey key{week, draw()};
     while (is_tag_taken(key)) key.common = draw();
+    if (!orders_.is_outdated) key.announced_at = state_.revision + 1;
     const auto barred = std::ranges::count_if(
         state_.rows(), [&](const SeatRow& row) { return row.barred_through >= week.number; });
     const double turn =
@@ -131,14 +158,15 @@ class SeatStep {
 
   SeatState& state_;
   const Commit& commit_;
+  KeyOrders orders_;
 };
 
 }  // namespace
 
-void SeatState::apply(const Commit& commit, ByteView change, Version furthest_heard, bool holds_key) {
-  SeatStep step(*this, commit);
+void SeatState::apply(const Commit& commit, ByteView change, Version furthest_heard, KeyOrders orders) {
+  SeatStep step(*this, commit, orders);
   if (!change.empty()) step.take(decode_seat_change(change));
-  if (exists()) step.pass_time(furthest_heard, holds_key);
+  if (exists()) step.pass_time(furthest_heard);
 }
 
 SeatState first_seat_state(SeatChange change, FeedTime now) {
@@ -147,7 +175,7 @@ SeatState first_seat_state(SeatChange change, FeedTime now) {
   SeatStep step(state, commit);
   change.number = 1;
   step.take(change);
-  step.pass_time(0, false);
+  step.pass_time(0);
   if (change.encrypts) step.use_first_coming();
   return state;
 }
@@ -164,11 +192,20 @@ std::vector<cipher::ChannelKey> SeatState::channel_keys() const {
   const auto add = [&](const AirKey& key) {
     const cipher::Name name = key.name();
     for (const ChannelIndex channel : ChannelSet::every())
-      keys.push_back({name, channel, key.of_channel(channel)});
+      keys.push_back({name, channel, key.first_of_channel(channel)});
   };
   if (previous) add(*previous);
   for (const ComingKey& each : coming) add(each.key);
   if (current) add(*current);
+  return keys;
+}
+
+std::vector<AirKey> SeatState::keys_before_grant() const {
+  std::vector<AirKey> keys;
+  if (current) keys.push_back(*current);
+  for (const ComingKey& each : coming) keys.push_back(each.key);
+  std::erase_if(
+      keys, [&](const AirKey& key) { return key.week.number != week.number || key.week.step == week.step; });
   return keys;
 }
 
@@ -178,7 +215,11 @@ Bytes SeatState::issue(Seat seat, LineageRank lineage) const {
     for (const Week& each : {week, next_week}) {
       cipher::LearntSecrets::Known& known = first.weeks[each.name()];
       known.order = first.package_order;
-      known.slots[channel] = each.of_channel(channel);
+      known.slots[channel] = each.channels[channel];
+    }
+    for (const AirKey& key : keys_before_grant()) {
+      first.keys.try_emplace(key.name() + key.step, cipher::LearntSecrets::Known{first.package_order})
+          .first->second.slots[channel] = key.of_channel(channel);
     }
   }
   return cipher::write_seat({master, seat}, first);

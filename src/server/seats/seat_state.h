@@ -35,6 +35,12 @@ struct ComingKey {
   [[nodiscard]] bool is_due() const { return aired >= kKeyNotice && air_owed == Duration(); }
 };
 
+/// What an entry says of the keys, beside any change.
+struct KeyOrders {
+  bool holds_key = false;    ///< No key comes into use at it.
+  bool is_outdated = false;  ///< It must have the effect that it had in release 0.5.0.
+};
+
 /// It is cheap to copy.
 struct SeatState {
   std::uint64_t changes = 0;     ///< While there is none the feed has no seats, and the rest means nothing.
@@ -54,19 +60,26 @@ struct SeatState {
   std::vector<ComingKey> coming;
   bool owes_key = false;
   std::uint64_t keys_used = 0;  ///< With the current one.
+  std::uint64_t lost_at = 0;    ///< The revision at which a seat last lost a channel.
 
   Duration week_age{};
   Version heard = 0;
   FeedTime heard_at;
 
   /// Call for every entry, with its change if it has one, and the furthest version that it knows was heard.
-  /// No key comes into use at an entry that `holds_key`. Throws FormatError.
-  void apply(const Commit& commit, ByteView change, Version furthest_heard, bool holds_key = false);
+  /// Throws FormatError.
+  void apply(const Commit& commit, ByteView change, Version furthest_heard, KeyOrders orders = {});
 
   [[nodiscard]] bool exists() const { return changes > 0; }
   [[nodiscard]] bool is_encrypting() const { return current || !is_settled(); }
   /// Whether every cut-off so far is in force.
-  [[nodiscard]] bool is_settled() const { return coming.empty() && !owes_key; }
+  [[nodiscard]] bool is_settled() const {
+    return (coming.empty() && !owes_key) || (current && current->announced_at > lost_at);
+  }
+  /// Otherwise a change that grants anything must wait for the next key.
+  [[nodiscard]] bool can_grant() const { return !current || current->step < cipher::kMostKeySteps; }
+  /// The current and coming keys that are from before the last grant, so that its seats cannot work them out.
+  [[nodiscard]] std::vector<AirKey> keys_before_grant() const;
   [[nodiscard]] std::span<const SeatRow> rows() const { return table ? *table : std::span<const SeatRow>(); }
   [[nodiscard]] ChannelSet package_of(Seat seat) const;
   /// Of the previous, current and coming keys.
@@ -80,7 +93,7 @@ struct SeatState {
 SeatState first_seat_state(SeatChange change, FeedTime now);
 
 void write_seat_state(Writer& out, const SeatState& state);
-/// Throws FormatError.
-SeatState read_seat_state(Reader& in);
+/// `is_outdated` if release 0.5.0 wrote it. Throws FormatError.
+SeatState read_seat_state(Reader& in, bool is_outdated = false);
 
 }  // namespace kestrel::seats

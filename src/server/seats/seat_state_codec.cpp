@@ -22,6 +22,33 @@ AirKey read_air_key(Reader& in) { return {read_week(in), cipher::read_secret(in)
 
 Duration read_air_time(Reader& in) { return Duration(in.bounded(INT64_MAX / 2)); }
 
+/// Calls `visit` with each key that the state has.
+void for_each_air_key(auto& state, const auto& visit) {
+  if (state.previous) visit(*state.previous);
+  if (state.current) visit(*state.current);
+  for (auto& coming : state.coming) visit(coming.key);
+}
+
+void write_steps(Writer& out, const SeatState& state) {
+  out.varint(state.lost_at);
+  out.varint(state.week.step);
+  for_each_air_key(state, [&](const AirKey& key) {
+    out.varint(key.week.step);
+    out.varint(key.step);
+    out.varint(key.announced_at);
+  });
+}
+
+void read_steps(Reader& in, SeatState& state) {
+  state.lost_at = in.varint();
+  state.week.go_on(in.bounded(cipher::kMostWeekSteps));
+  for_each_air_key(state, [&](AirKey& key) {
+    key.week.go_on(in.bounded(cipher::kMostWeekSteps));
+    key.step = in.bounded(cipher::kMostKeySteps);
+    key.announced_at = in.varint();
+  });
+}
+
 }  // namespace
 
 void write_seat_state(Writer& out, const SeatState& state) {
@@ -56,9 +83,10 @@ void write_seat_state(Writer& out, const SeatState& state) {
     out.varint(row.barred_through);
     out.varint(row.gained_at);
   }
+  write_steps(out, state);
 }
 
-SeatState read_seat_state(Reader& in) {
+SeatState read_seat_state(Reader& in, bool is_outdated) {
   SeatState state{.changes = in.varint()};
   if (!state.exists()) return state;
   state.last_change = in.fixed<cipher::Name>();
@@ -85,6 +113,7 @@ SeatState read_seat_state(Reader& in) {
     before = row.grant.seat;
   }
   state.table = std::make_shared<const std::vector<SeatRow>>(std::move(rows));
+  if (!is_outdated) read_steps(in, state);
   return state;
 }
 

@@ -297,8 +297,63 @@ TEST_F(Seats, TakeNoNoticeOfReplayedOrForgedFrames) {
   run(3s, {{1, kBoth}});
 }
 
+TEST_F(Seats, ReadNothingFromBeforeTheirGrant) {
+  grant({{1, kBoth}, {3, kCheap}, {4, kBoth}});
+  run(25s);
+  grant({{4, kCheap}});
+  run(21s);
+  grant({{1, kCheap}});
+  run(5s);
+  Bytes earlier = wire::write_packet({{}, Bytes(20), 1});
+  sender_->encipher({&earlier, 1});
+  const Secret key = state_.current.value().of_channel(1);
+  const Secret weekly = state_.week.channels[1];
+  grant({{2, kBoth}, {3, kBoth}, {4, kBoth}});
+  for (const Seat seat : {2, 3, 4}) install(seat);
+  run(25s, {{2, kBoth}, {3, kBoth}, {4, kBoth}});
+  for (auto& [seat, dish] : dishes_) {
+    for (const Bytes& datagram : recording_) {
+      dish.keyring.open(datagram);
+      ASSERT_FALSE(dish.keyring.open(earlier)) << seat;
+      const Bytes known = dish.keyring.take_news().value_or(dish.file);
+      for (const Secret& secret : {key, weekly})
+        ASSERT_TRUE(std::ranges::search(known, secret).empty()) << seat;
+    }
+  }
+}
+
+TEST_F(Seats, FollowOtherSeatsGrantsWithoutHearingOfThem) {
+  grant({{1, kBoth}, {2, kBoth}});
+  for (const Seat seat : {1, 2}) install(seat);
+  grant({{2, kCheap}});
+  run(30s);
+  for (auto& [seat, dish] : dishes_) dish.loss = 1;
+  for (Seat seat = 3; state_.can_grant(); ++seat) {
+    grant({{seat, kBoth}});
+    run(100ms, {{1, kBoth}, {2, kCheap}});
+  }
+}
+
+TEST_F(Seats, KeepUpWithHundredsOfGrantsAwakeOrAsleep) {
+  grant({{1, kBoth}, {2, kBoth}});
+  install(1);
+  install(2).loss = 1;
+  for (Seat seat = 3; seat < 200; ++seat) {
+    while (!state_.can_grant()) run(1s, {{1, kBoth}});
+    grant({{seat, kBoth}});
+    run(300ms, {{1, kBoth}});
+  }
+  EXPECT_LT(dishes_.at(1).saved.size(), 3000U);
+  const Carousel cover = Carousel::of_key(state_, state_.current.value());
+  wire::SealWriter seals(kFeed, wire::certify(kRoot, kFeed, wire::KeySeed{2, 1}, 1), packet_bytes_);
+  dishes_.at(2).keyring.open(seals.write_keys({.lineage = lineage_, .with_certificate = true}, 0,
+                                              write_key_frame(cover.frame_at(0, 1000))));
+  EXPECT_EQ(reads(2), kBoth);
+}
+
 TEST_F(Seats, OfTwoForksGetDifferentKeys) {
   grant({{1, kBoth}, {2, kBoth}});
+  run(21s);
   SeatState fork = state_;
   grant({{1, kNone}});
   commit_.time += 1ns;

@@ -9,7 +9,8 @@ void ServerState::apply(const Entry& entry) {
   if (!entry.commit.silent_part) silent_publishers = entry.commit.silent_publishers;
   if (entry.silent_publishers) silent_publishers = *entry.silent_publishers;
   if (entry.controls) controls = *entry.controls;
-  seats.apply(entry.commit, entry.seat_change, furthest_heard(entry.watermarks()), entry.holds_key);
+  seats.apply(entry.commit, entry.seat_change, furthest_heard(entry.watermarks()),
+              {entry.holds_key, entry.is_outdated});
   for (const Outcome& outcome : entry.outcomes) {
     if (outcome.remember) retries.remember(*outcome.remember, outcome.receipt);
   }
@@ -56,7 +57,7 @@ ServerState decode_server_state(ByteView bytes) {
   if (format >= 5) state.silence = publishers::Silence::read(in);
   if (format < 5) state.silence.inherit(state.controls.publishers);  // A restore may narrow the rights.
   if (format >= 6 && in.bounded(1) == 1) state.first_stamp = read_feed_time(in);
-  if (format >= 5 && !in.done()) state.seats = seats::read_seat_state(in);
+  if (format >= 5 && !in.done()) state.seats = seats::read_seat_state(in, format < 6);
   return state;
 }
 

@@ -178,6 +178,15 @@ seats::SeatState commit_seats(const settings::ServerConfig& config,
       seats::SeatChange change = new_seat_change(config);
       change.number = present.changes + 1;
       fill(present, change);
+      if (!present.can_grant() && std::ranges::any_of(change.grants, [&](const seats::Grant& grant) {
+            return !present.package_of(grant.seat).covers(grant.channels);
+          })) {
+        if (!comes_true([&] { return seats_of(broadcaster, false).state.can_grant(); },
+                        10 * seats::kKeyNotice))
+          throw InputError("so many grants in a row must wait for a new key: run the command again");
+        present = seats_of(broadcaster, true).state;
+        continue;
+      }
       broadcaster.ask(PeerRequest::kChangeSeats, seats::encode_seat_change(change), kChangeTimeout);
       if (!comes_true([&] { return seats_of(broadcaster, false).state.changes >= change.number; },
                       3 * kCallTimeout))
@@ -244,10 +253,12 @@ seats::SeatState change_seats(const settings::ServerConfig& config,
 }
 
 void await_seats(const settings::ServerConfig& config, const seats::SeatState& state) {
-  const std::uint64_t wanted = state.keys_used + state.coming.size() + (state.owes_key ? 1 : 0);
-  while (call_broadcaster(config, [](PeerClient& server) {
-           return seats_of(server, false).state;
-         }).keys_used < wanted)
+  const auto is_in_force = [&](seats::SeatState later) {
+    later.lost_at = state.lost_at;
+    return later.is_settled();
+  };
+  while (!is_in_force(
+      call_broadcaster(config, [](PeerClient& server) { return seats_of(server, false).state; })))
     os::sleep_until(os::local_now() + std::chrono::milliseconds(250));
 }
 
