@@ -1,21 +1,26 @@
 # Weekly secrets reach beyond a seat's time
 
-**Found by** a model tester, in 0.5.0. It is open.
+**Found by** a model tester, in 0.5.0.
 
 **How it showed.** A cut-off seat's file and one that never had a channel together opened 351 of 351 packets. A new seat's file
 opened a recording from before its grant.
 
-**Cause.** A channel's key comes from its weekly secret and a common secret. A cut-off changes only the common one, which goes to
-every number that is not barred. A grant gives the whole week's secret, and changes nothing.
+**Cause.** A channel's key comes from its weekly secret and a common secret. A cut-off changed only the common one, which goes to
+every number that is not barred. A grant gave the whole week's secret, and changed nothing.
 
-**Proposal.** Nothing was tried, since a change to the scheme needs a review on paper first. (1) Every cut-off and grant also
-begins a new week, whose secrets are drawn afresh and sent only to entitled seats. It is used once two whole turns of the seats
-have aired, and changes in the meantime share the next. (2) A grant gives only that coming week, so the seat reads from its start
-and no earlier. (3) The common secret stays, so that a lone cut-off still takes 20 s. Pooled files would then last for two turns,
-which the manual's figures put at 8 to 24 minutes for 300,000 seats, where they now last up to two weeks. In return a grant would
-take as long, and a terminal that was off during a change would wait for its turn. Giving the common secret only to entitled seats
-is cheaper, but any seat of another channel could still help. The review should settle whether those waits are acceptable, and
-what a seat that misses both turns is promised.
+**Fix.** A grant hashes the weekly secrets and the channels' keys a step on, and the new seat gets only that step. A loss still changes
+the common secret in 20 s, and also begins a renewal: fresh weeks, which air to entitled seats alone for three turns or more before they are used.
 
-**Test.** `test_a_seat_with_no_channel_cannot_help_one_that_is_cut_off` and `test_a_new_seat_cannot_read_an_earlier_recording` are
-expected failures.
+**Review.** A second model read the design on paper first. Its main finding was that a key with a short notice at each grant would strand
+terminals in any fade of 5 s. So a step now needs no notice, and seats find it from the packet. It also asked that no cut-off wait for a
+renewal, and that only signed frames cause long hashing.
+
+**What failed on the way.** The key that follows a grant held the next cut-off up by 7 s. It now gives way.
+
+**Cost.** A terminal that was off for a whole renewal waits for its turn: seconds among a few thousand seats, and up to twelve minutes among 300,000.
+With the files that seats already have, only keys that no unentitled number holds can tell it from two seats that pool theirs. That takes about
+87,000 wraps for a channel that half of them buy, and 3 s carry 6,000. For the same reason pooled files last until the renewal has aired,
+which we reckon at 45 minutes for 300,000 scattered seats. Terminals of 0.5.0 cannot step, and are stale after a grant until the next key and their turn.
+
+**Tests.** `test_a_seat_with_no_channel_cannot_help_one_that_is_cut_off`, `test_a_new_seat_cannot_read_an_earlier_recording`,
+`Seats.ReadNothingFromBeforeTheirGrant`, `Seats.ThatLackAChannelCannotHelpOneThatHasLostIt` and `Seats.OfALargeListAreRenewedWithNoGapUnderLoss`.

@@ -449,7 +449,6 @@ def test_a_server_starts_with_its_kept_key_if_the_installed_one_is_empty(make_fe
     assert "cannot use its signing key's file" in server.status()["latent_faults"]
 
 
-@known_fault("every file that is not barred gets a key's common secret, and weekly secrets outlast a cut-off")
 def test_a_seat_with_no_channel_cannot_help_one_that_is_cut_off(make_feed, tmp_path):
     feed = make_feed("--encrypted", rate=2_000_000)
     seats(feed, "apply", write_list(tmp_path, {1: "*", 2: "*"}))
@@ -459,8 +458,7 @@ def test_a_seat_with_no_channel_cannot_help_one_that_is_cut_off(make_feed, tmp_p
     cut_off, empty = (Seat(tmp_path / f"{seat}/seat.key") for seat in (2, 7))
     assert not empty.open(packets, feed_id)
     cut_off.common |= empty.common
-    if cut_off.open(packets, feed_id):
-        pytest.fail("together they open the air")
+    assert not cut_off.open(packets, feed_id)
 
 
 def test_a_new_seat_cannot_read_an_earlier_recording(make_feed, tmp_path):

@@ -27,7 +27,7 @@ struct KeyFrame {
     kBarredSeats,  ///< A subtree, its package, and that package's secret unless it is empty.
     kChannelKeys,  ///< A channel, a package, and the channel's key. See kUnderWeek.
     // `name` is a week's.
-    kSeats,          ///< A subtree, its package, and that package's secret.
+    kSeats,  ///< A subtree, its package, and that package's secret. In a renewal, that for `week` too.
     kWeeklySecrets,  ///< A channel, a package, and the channel's secrets for that week and for `week`.
   };
 

@@ -27,10 +27,18 @@ KeyGate::Verdict KeyGate::judge(const seats::SeatState& state, std::span<const p
   if (is_planned && std::exchange(urgent_, urgent) != urgent)
     transmitter.with_multiplex(
         [&](broadcast::Multiplex& multiplex) { multiplex.cipher().plan().hurry(urgent); });
-  return {.holds_key =
-              !state.coming.empty() &&
-              !(is_planned && has_been_heard(monitors, state.coming.front().key.name(), wraps_of_next_key_)),
+  return {.holds_key = !state.coming.empty() && !(is_planned && has_aired_next_key(state, monitors)),
           .refusal = awaits ? "the seats' new keys have yet to air, after a restore" : ""};
+}
+
+bool KeyGate::has_aired_next_key(const seats::SeatState& state,
+                                 std::span<const peers::Heartbeat> monitors) const {
+  const seats::AirKey& key = state.coming.front().key;
+  // A monitor that has restarted needs a whole turn, for which no cut-off may wait long.
+  const bool awaits_week = state.renewal && state.renewal->week == key.week &&
+                           (state.is_settled() || seats_turn_ < seats::kLeastKeyGap);
+  return has_been_heard(monitors, key.name(), wraps_of_next_key_) &&
+         (!awaits_week || has_been_heard(monitors, key.week.name(), 1));
 }
 
 void KeyGate::read_plan(const seats::SeatState& state, seats::AirCipher& cipher) {
@@ -40,7 +48,8 @@ void KeyGate::read_plan(const seats::SeatState& state, seats::AirCipher& cipher)
   revision_ = state.revision;
   if (!state.coming.empty()) wraps_of_next_key_ = plan.wraps_of(state.coming.front().key.name());
   weekly_turn_ = plan.turn_of_weekly_secrets();
-  wait_after_restore_ = plan.follows_restore() ? plan.turn_of_all_seats() + weekly_turn_ : Duration();
+  seats_turn_ = plan.turn_of_all_seats();
+  wait_after_restore_ = plan.follows_restore() ? seats_turn_ + weekly_turn_ : Duration();
   plan.hurry(urgent_);
 }
 
@@ -48,7 +57,8 @@ bool KeyGate::awaits_seats(const seats::SeatState& state, std::span<const peers:
   if (wait_after_restore_ < kOnAirDeadline / 2 ||
       state.week_age >= kMostTurnsAfterRestore * wait_after_restore_)
     return false;
-  if (!all_seats_heard_ && has_been_heard(monitors, cipher::name_of(state.week.secret), 1))
+  if (!all_seats_heard_ &&
+      has_been_heard(monitors, cipher::name_of((state.renewal ? state.renewal->week : state.week).secret), 1))
     all_seats_heard_ = state.week_age;
   return !all_seats_heard_ || state.week_age < *all_seats_heard_ + weekly_turn_ - kOnAirDeadline / 2;
 }

@@ -18,11 +18,14 @@ class KeyGate {
                 uplink::Transmitter& transmitter);
 
  private:
+  [[nodiscard]] bool has_aired_next_key(const seats::SeatState& state,
+                                        std::span<const peers::Heartbeat> monitors) const;
   void read_plan(const seats::SeatState& state, seats::AirCipher& cipher);
   bool awaits_seats(const seats::SeatState& state, std::span<const peers::Heartbeat> monitors);
 
-  std::uint64_t revision_ = 0;  ///< Of the plan that gave the next three.
+  std::uint64_t revision_ = 0;  ///< Of the plan that gave the next four.
   std::size_t wraps_of_next_key_ = 0;
+  Duration seats_turn_{};
   Duration weekly_turn_{};
   Duration wait_after_restore_{};
   std::optional<Duration> all_seats_heard_;  ///< At this age of the week.

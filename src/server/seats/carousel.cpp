@@ -46,6 +46,8 @@ Carousel Carousel::of_recent_grants(const SeatState& state) {
       carousel.items_.push_back({item.place + cipher::KeyFrame::kUnderWeek, item.detail, Kind::kChannelKeys,
                                  static_cast<std::uint8_t>(key)});
   }
+  if (!state.renewal) return carousel;
+  for (const Item& item : weekly) carousel.items_.push_back({item.place, item.detail, item.kind, 1});
   return carousel;
 }
 
@@ -57,8 +59,16 @@ Carousel Carousel::of_all_seats(const SeatState& state) {
   return carousel;
 }
 
-std::size_t Carousel::secrets() const {
-  return size() + std::ranges::count(items_, Kind::kWeeklySecrets, &Item::kind);
+double Carousel::air_bytes() const {
+  constexpr double kOfSecret = 24;
+  constexpr double kOfEmptyWrap = 5;
+  double bytes = 0;
+  for (const Item& item : items_) {
+    const bool has_two = item.kind == Kind::kWeeklySecrets || (item.kind == Kind::kSeats && state_.renewal);
+    bytes +=
+        item.kind == Kind::kBarredSeats && item.detail == 0 ? kOfEmptyWrap : kOfSecret * (has_two ? 2 : 1);
+  }
+  return bytes;
 }
 
 void Carousel::add_seats(Kind kind, const std::function<bool(const SeatRow&)>& is_chosen) {
@@ -93,6 +103,7 @@ std::pair<cipher::Wrap, Secret> Carousel::wrap_of(const Item& item) const {
   const ChannelSet package = ChannelSet::from_bits(item.detail);
   const auto channel = static_cast<ChannelIndex>(item.place % cipher::KeyFrame::kUnderWeek);
   const Subtree subtree = Subtree::at(item.place);
+  const std::optional<Renewal>& renewal = state_.renewal;
   switch (item.kind) {
     case Kind::kCover:
       return {wrap(keys_[item.key].common), key_of(state_.master, cipher::Difference{item.detail, subtree})};
@@ -103,17 +114,27 @@ std::pair<cipher::Wrap, Secret> Carousel::wrap_of(const Item& item) const {
       return {wrap(keys_[item.key].of_channel(channel)),
               item.place == channel ? keys_[item.key].of_package(package) : state_.week.of_package(package)};
     case Kind::kSeats:
-      return {wrap(state_.week.of_package(package)), key_of(state_.master, subtree)};
+      return {renewal ? wrap(state_.week.of_package(package), renewal->week.of_package(package))
+                      : wrap(state_.week.of_package(package)),
+              key_of(state_.master, subtree)};
     case Kind::kWeeklySecrets:
       break;
   }
-  return {wrap(state_.week.channels[channel], state_.next_week.channels[channel]),
-          state_.week.of_package(package)};
+  const auto [week, next] = weeks_of(item);
+  return {wrap(week.channels[channel], next.channels[channel]), week.of_package(package)};
+}
+
+std::pair<const Week&, const Week&> Carousel::weeks_of(const Item& item) const {
+  if (state_.renewal && item.kind == Kind::kSeats) return {state_.week, state_.renewal->week};
+  if (state_.renewal && item.key == 1) return {state_.renewal->week, state_.renewal->next_week};
+  return {state_.week, state_.next_week};
 }
 
 cipher::KeyFrame Carousel::heading_of(const Item& item) const {
-  if (item.kind >= Kind::kSeats)
-    return {item.kind, state_.revision, state_.week.name(), state_.next_week.name()};
+  if (item.kind >= Kind::kSeats) {
+    const auto [week, next] = weeks_of(item);
+    return {item.kind, state_.revision, week.name(), next.name()};
+  }
   const AirKey& key = keys_[item.key];
   if (item.kind == Kind::kCover) return {item.kind, state_.revision, key.name(), key.week.name()};
   return {item.kind, state_.revision, key.name() + key.step, state_.week.name()};

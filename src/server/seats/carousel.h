@@ -22,7 +22,8 @@ class Carousel {
 
   /// How many wraps it has.
   [[nodiscard]] std::size_t size() const { return items_.size(); }
-  [[nodiscard]] std::size_t secrets() const;
+  /// About, for one turn.
+  [[nodiscard]] double air_bytes() const;
   /// The frame that begins with that wrap, in at most `room` bytes.
   [[nodiscard]] cipher::KeyFrame frame_at(std::size_t first, std::size_t room) const;
 
@@ -32,7 +33,7 @@ class Carousel {
     std::uint32_t place = 0;
     std::uint16_t detail = 0;
     Kind kind = Kind::kSeats;
-    std::uint8_t key = 0;  ///< Among `keys_`, unless it is a week's.
+    std::uint8_t key = 0;  ///< Among `keys_`. Weekly secrets have 1 if they are the renewal's.
   };
 
   explicit Carousel(const SeatState& state, std::vector<AirKey> keys = {})
@@ -40,6 +41,8 @@ class Carousel {
   /// The fewest subtrees that hold just the chosen seats, each with one package.
   void add_seats(Kind kind, const std::function<bool(const SeatRow&)>& is_chosen);
   void add_packages(Kind kind, const std::function<bool(const SeatRow&)>& is_chosen);
+  /// Those of its first and second secret.
+  [[nodiscard]] std::pair<const Week&, const Week&> weeks_of(const Item& item) const;
   [[nodiscard]] cipher::KeyFrame heading_of(const Item& item) const;
   /// The wrap in the clear, and its key.
   [[nodiscard]] std::pair<cipher::Wrap, Secret> wrap_of(const Item& item) const;

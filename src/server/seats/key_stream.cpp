@@ -10,33 +10,28 @@ using namespace std::chrono_literals;
 /// Of the keys' air, while no key is coming.
 constexpr double kCalmPartOfRate = 0.7;
 constexpr double kCurrentShare = 0.25;
-constexpr double kRecentShare = 0.125;
-/// Theirs for some seconds after a grant, which the others make room for.
+static_assert(kComingShare + kCurrentShare + 2 * kSeatsShare == 1);
+/// That of the recent grants for some seconds after one, which the others make room for.
 constexpr double kFreshShare = 0.5;
-constexpr double kAllSeatsShare = 1 - kComingShare - kCurrentShare - kRecentShare;
 constexpr double kUrgentPartOfAir = 0.8;
-constexpr double kUrgentShare = (kCurrentShare + kRecentShare) * kUrgentPartOfAir / (1 - kUrgentPartOfAir);
+constexpr double kUrgentShare = (kCurrentShare + kSeatsShare) * kUrgentPartOfAir / (1 - kUrgentPartOfAir);
 /// A terminal that starts waits for the current key, and a server for a rival's seal.
 constexpr Duration kLeastCurrentTurn = 250ms;
 constexpr Duration kLeastOtherTurn = 1s;
 /// A late poll loses no air up to this.
 constexpr Duration kMostCatchingUp = 20ms;
 
-double bytes_of(const Carousel& carousel) {
-  constexpr double kAirBytesOfSecret = 24;
-  return static_cast<double>(carousel.secrets()) * kAirBytesOfSecret;
-}
-
 }  // namespace
 
 KeyPlan::KeyPlan(const SeatState& state)
-    : rate(state.key_rate * (state.coming.empty() ? kCalmPartOfRate : 1)),
-      calm_rate_(state.key_rate * kCalmPartOfRate),
-      recent_share_(state.keys_before_grant().empty() ? kRecentShare : kFreshShare),
+    : part_of_rate(state.coming.empty() && !state.renewal ? kCalmPartOfRate : 1),
+      calm_rate_(state.key_rate * (state.renewal ? 1 : kCalmPartOfRate)),
+      seats_share_(kSeatsShare * (state.renewal && state.coming.empty() ? kRenewalHaste : 1)),
+      recent_share_(state.keys_before_grant().empty() ? seats_share_ : kFreshShare),
       // Only a restore has seats in its first revision.
       follows_restore_(state.current && state.week.number == 1 &&
                        std::ranges::count(state.rows(), 1U, &SeatRow::gained_at) > 0) {
-  parts.push_back({0, Carousel::of_all_seats(state), kAllSeatsShare, kLeastOtherTurn});
+  parts.push_back({0, Carousel::of_all_seats(state), seats_share_, kLeastOtherTurn});
   parts.push_back({1, Carousel::of_recent_grants(state), recent_share_, kLeastOtherTurn});
   if (const std::optional<AirKey>& key = state.current)
     parts.push_back({key->name(), Carousel::of_key(state, *key), kCurrentShare, kLeastCurrentTurn});
@@ -55,17 +50,17 @@ std::size_t KeyPlan::wraps_of(cipher::Name key) const {
 Duration KeyPlan::turn_of_all_seats() const {
   double left = calm_rate_;
   for (const Part& other : std::span(parts).subspan(1, calm_parts_ - 1))
-    left -= std::min(bytes_of(other.carousel) / seconds(other.least_turn),
-                     left * other.share / (other.share + kAllSeatsShare));
-  return kLeastOtherTurn + from_seconds(bytes_of(parts.front().carousel) / left);
+    left -= std::min(other.carousel.air_bytes() / seconds(other.least_turn),
+                     left * other.share / (other.share + seats_share_));
+  return kLeastOtherTurn + from_seconds(parts.front().carousel.air_bytes() / left);
 }
 
 Duration KeyPlan::turn_of_weekly_secrets() const {
-  return from_seconds(bytes_of(parts[1].carousel) / (calm_rate_ * kUrgentPartOfAir));
+  return from_seconds(parts[1].carousel.air_bytes() / (calm_rate_ * kUrgentPartOfAir));
 }
 
 void KeyPlan::hurry(Urgent urgent) {
-  parts[0].share = urgent == Urgent::kPackages ? kUrgentShare : kAllSeatsShare;
+  parts[0].share = urgent == Urgent::kPackages ? kUrgentShare : seats_share_;
   parts[1].share = urgent == Urgent::kWeeklySecrets ? kUrgentShare : recent_share_;
 }
 
@@ -95,7 +90,7 @@ std::optional<Bytes> KeyStream::take(const KeyPlan& plan, std::size_t room, doub
   const auto bytes = static_cast<double>(wire::air_bytes(datagram));
   clock_ = std::max(clock_, place.served);
   place.served = clock_ + bytes / chosen->share;
-  due_ = std::max(due_, now - kMostCatchingUp) + from_seconds(bytes / std::min(plan.rate, most_rate));
+  due_ = std::max(due_, now - kMostCatchingUp) + from_seconds(bytes / (plan.part_of_rate * most_rate));
   return datagram;
 }
 

@@ -34,11 +34,12 @@ struct KeyPlan {
   void hurry(Urgent urgent);
 
   std::vector<Part> parts;
-  double rate = 0;  ///< In bytes a second.
+  double part_of_rate = 0;  ///< Of what each carrier can spare.
 
  private:
   std::size_t calm_parts_ = 0;  ///< Those before the coming keys'.
   double calm_rate_;
+  double seats_share_;
   double recent_share_;
   bool follows_restore_;
 };

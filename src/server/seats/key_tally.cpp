@@ -7,9 +7,10 @@ namespace kestrel::seats {
 void KeyTally::follow(const SeatState& state) {
   coming_.clear();
   for (const ComingKey& each : state.coming) coming_.push_back(each.key.name());
-  const std::optional<cipher::Name> week =
-      state.week.number == 1 ? std::optional(cipher::name_of(state.week.secret)) : std::nullopt;
-  const bool is_other_week = std::exchange(first_week_, week) != week;
+  std::optional<cipher::Name> week;
+  if (state.week.number == 1) week = cipher::name_of(state.week.secret);
+  if (state.renewal) week = state.renewal->week.name();
+  const bool is_other_week = std::exchange(new_week_, week) != week;
   for (auto& [number, carrier] : carriers_) {
     std::erase_if(carrier.coming,
                   [&](const auto& each) { return std::ranges::count(coming_, each.first) == 0; });
@@ -24,9 +25,9 @@ void KeyTally::take(std::uint8_t carrier, ByteView payload, Instant arrival,
   const std::optional<cipher::KeyFrame> frame = cipher::read_key_frame(payload);
   if (!frame) return;
   const auto listed = boost::icl::interval<Seat>::right_open(frame->listed_from, frame->listed_below);
-  if (first_week_ && frame->name - *first_week_ <= cipher::kMostWeekSteps &&
-      !contains(heard.listed, listed) && is_true())
-    heard.listed += listed;
+  const bool has_new_week =
+      new_week_ && (frame->week == new_week_ || frame->name - *new_week_ <= cipher::kMostWeekSteps);
+  if (has_new_week && !contains(heard.listed, listed) && is_true()) heard.listed += listed;
   if (std::ranges::count(coming_, frame->name) == 0 || !is_true()) return;
   Wraps& wraps = heard.coming[frame->name];
   for (const cipher::Wrap& wrap : frame->wraps) {
@@ -48,7 +49,7 @@ std::map<cipher::Name, std::uint64_t> KeyTally::heard() const {
     if (last_seal_ - carrier.last_seal > kLongestWithoutSeal) continue;
     for (const cipher::Name name : coming_)
       note(name, carrier.coming.contains(name) ? carrier.coming.at(name).heard_twice : 0);
-    if (first_week_) note(*first_week_, carrier.listed.size() > cipher::kLastSeat ? 1 : 0);
+    if (new_week_) note(*new_week_, carrier.listed.size() > cipher::kLastSeat ? 1 : 0);
   }
   return least;
 }

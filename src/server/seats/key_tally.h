@@ -23,8 +23,8 @@ class KeyTally {
   void take(std::uint8_t carrier, ByteView payload, Instant arrival, const std::function<bool()>& is_true);
 
   /// What has been heard on every carrier that has not lost its keys. Under a coming key's name is the number
-  /// of its wraps that have come twice, since a seat can open some only after others. Under the first week's
-  /// name is 1 once every seat's package has come.
+  /// of its wraps that have come twice, since a seat can open some only after others. Under that of the
+  /// renewal, or else of the first week, is 1 once every seat's package has come.
   [[nodiscard]] std::map<cipher::Name, std::uint64_t> heard() const;
 
  private:
@@ -39,7 +39,7 @@ class KeyTally {
   };
 
   std::vector<cipher::Name> coming_;
-  std::optional<cipher::Name> first_week_;
+  std::optional<cipher::Name> new_week_;
   std::map<std::uint8_t, HeardCarrier> carriers_;
   Instant last_seal_;
 };

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "format/cipher/keyring.h"
+#include "server/seats/carousel.h"
 
 namespace kestrel::seats {
 namespace {
@@ -12,6 +13,7 @@ namespace {
 constexpr Duration kLongestHeardGap = std::chrono::milliseconds(500);
 /// However many seats are barred, a key's carousel turns about this often before the key is used.
 constexpr double kLeastTurns = 3;
+/// As release 0.5.0 reckoned.
 constexpr double kAirBytesOfBarredSeat = 50;
 
 /// Applies one entry.
@@ -41,21 +43,19 @@ class SeatStep {
       const Duration span = std::clamp(commit_.reading() - state_.heard_at, Duration(), kLongestHeardGap);
       state_.heard = heard;
       state_.heard_at = commit_.reading();
-      state_.week_age += span;
-      for (ComingKey& key : state_.coming) {
-        key.aired += span;
-        key.air_owed -= std::min(key.air_owed, span / std::ssize(state_.coming));
-      }
+      pass_air(span);
     }
     if (!orders_.holds_key && !state_.coming.empty() && state_.coming.front().is_due()) use_first_coming();
-    const bool week_is_over = state_.week_age >= kWeek;
-    const bool is_turning =
-        !state_.coming.empty() &&
-        (orders_.is_outdated || state_.coming.back().key.week.number != state_.week.number);
-    if (week_is_over && state_.current && !is_turning) state_.owes_key = true;
+    if (!orders_.is_outdated && !state_.renewal && state_.barred_through >= state_.week.number &&
+        state_.is_encrypting())
+      renew();
+    const Week& week = week_of_next_key();
+    const Week& last = state_.coming.empty() ? state_.week : state_.coming.back().key.week;
+    if (state_.current && week.number != last.number && (state_.coming.empty() || !orders_.is_outdated))
+      state_.owes_key = true;
     if (state_.owes_key && state_.coming.size() < kMostComingKeys &&
         (state_.coming.empty() || state_.coming.back().aired >= kLeastKeyGap))
-      announce(week_is_over ? state_.next_week : state_.week);
+      announce(week);
   }
 
   void use_first_coming() {
@@ -66,13 +66,44 @@ class SeatStep {
     ++state_.revision;
     if (key.week.number == state_.week.number) return;
     state_.week = key.week;
-    state_.next_week = {key.week.number + 1, draw()};
     state_.week_age = {};
+    if (state_.renewal && state_.renewal->week == key.week) {
+      state_.next_week = state_.renewal->next_week;
+      state_.renewal.reset();
+    } else {
+      state_.next_week = {key.week.number + 1, draw()};
+    }
   }
 
  private:
   [[nodiscard]] Day day() const {
     return static_cast<Day>(commit_.reading().time_since_epoch() / std::chrono::days(1));
+  }
+
+  void pass_air(Duration span) {
+    state_.week_age += span;
+    for (ComingKey& key : state_.coming) {
+      key.aired += span;
+      key.air_owed -= std::min(key.air_owed, span / std::ssize(state_.coming));
+    }
+    if (std::optional<Renewal>& renewal = state_.renewal)
+      renewal->air_owed -= std::min(renewal->air_owed, span * (state_.coming.empty() ? kRenewalHaste : 1));
+  }
+
+  /// With another seat's common secret, a barred one could read for as long as its weekly secrets are good.
+  void renew() {
+    // The next week may already be coming, and will then draw one more.
+    const std::uint32_t number = state_.next_week.number + 2;
+    Renewal& renewal = state_.renewal.emplace(Renewal{{number, draw()}, {number + 1, draw()}});
+    const double bytes =
+        Carousel::of_all_seats(state_).air_bytes() + Carousel::of_recent_grants(state_).air_bytes();
+    renewal.air_owed = from_seconds(kLeastTurns * bytes / (state_.key_rate * kSeatsShare));
+    ++state_.revision;
+  }
+
+  [[nodiscard]] const Week& week_of_next_key() const {
+    if (state_.renewal && state_.renewal->air_owed <= kKeyNotice) return state_.renewal->week;
+    return state_.week_age >= kWeek ? state_.next_week : state_.week;
   }
 
   /// Two histories that fork from one state draw different secrets, by their stamps. The lineage must not
@@ -91,7 +122,8 @@ class SeatStep {
     row.grant = grant;
     if (!before.covers(after)) row.gained_at = state_.revision;
     if (after.covers(before)) return;
-    row.barred_through = state_.next_week.number;
+    row.barred_through = (state_.renewal ? state_.renewal->next_week : state_.next_week).number;
+    state_.barred_through = row.barred_through;
     if (!orders_.is_outdated) make_way_for_cut_off();
     state_.owes_key = state_.is_encrypting();
   }
@@ -143,14 +175,17 @@ class SeatStep {
     });
   }
 
+  [[nodiscard]] double air_bytes_of(const AirKey& key) const {
+    if (!orders_.is_outdated) return Carousel::of_key(state_, key).air_bytes();
+    const auto is_barred = [&](const SeatRow& row) { return row.barred_through >= key.week.number; };
+    return static_cast<double>(std::ranges::count_if(state_.rows(), is_barred)) * kAirBytesOfBarredSeat;
+  }
+
   void announce(const Week& week) {
     AirKey key{week, draw()};
     while (is_tag_taken(key)) key.common = draw();
     if (!orders_.is_outdated) key.announced_at = state_.revision + 1;
-    const auto barred = std::ranges::count_if(
-        state_.rows(), [&](const SeatRow& row) { return row.barred_through >= week.number; });
-    const double turn =
-        static_cast<double>(barred) * kAirBytesOfBarredSeat / (state_.key_rate * kComingShare);
+    const double turn = air_bytes_of(key) / (state_.key_rate * kComingShare);
     state_.coming.push_back({.key = key, .air_owed = from_seconds(kLeastTurns * turn)});
     state_.owes_key = false;
     ++state_.revision;
@@ -211,8 +246,10 @@ std::vector<AirKey> SeatState::keys_before_grant() const {
 
 Bytes SeatState::issue(Seat seat, LineageRank lineage) const {
   cipher::LearntSecrets first{.package = package_of(seat), .package_order = {lineage, revision}};
+  std::vector weeks{week, next_week};
+  if (renewal) weeks.insert(weeks.end(), {renewal->week, renewal->next_week});
   for (const ChannelIndex channel : first.package) {
-    for (const Week& each : {week, next_week}) {
+    for (const Week& each : weeks) {
       cipher::LearntSecrets::Known& known = first.weeks[each.name()];
       known.order = first.package_order;
       known.slots[channel] = each.channels[channel];

@@ -17,6 +17,10 @@ inline constexpr Duration kLeastKeyGap = std::chrono::seconds(7);
 inline constexpr std::size_t kMostComingKeys = 3;
 /// Of the keys' air, for all the coming keys together.
 inline constexpr double kComingShare = 0.5;
+/// That of the whole list of seats, and again of the recent grants. During a renewal they have the coming
+/// keys' too, while none is coming.
+inline constexpr double kSeatsShare = 0.125;
+inline constexpr int kRenewalHaste = 3;
 
 struct SeatRow {
   Grant grant;
@@ -33,6 +37,13 @@ struct ComingKey {
   Duration air_owed{};  ///< Until its carousel has turned often enough, if it were the only one coming.
 
   [[nodiscard]] bool is_due() const { return aired >= kKeyNotice && air_owed == Duration(); }
+};
+
+/// Weeks that are to take the place of those which a barred seat holds.
+struct Renewal {
+  Week week;
+  Week next_week;
+  Duration air_owed{};  ///< Until every seat has had them often enough, if that is never hastened.
 };
 
 /// What an entry says of the keys, beside any change.
@@ -55,8 +66,10 @@ struct SeatState {
   Day today = 0;
   Week week;
   Week next_week;
-  std::optional<AirKey> previous;  ///< Its packets may still be on their way to the monitors.
-  std::optional<AirKey> current;   ///< Without one, the air is clear.
+  std::optional<Renewal> renewal;
+  std::uint32_t barred_through = 0;  ///< The latest of the rows'.
+  std::optional<AirKey> previous;    ///< Its packets may still be on their way to the monitors.
+  std::optional<AirKey> current;     ///< Without one, the air is clear.
   std::vector<ComingKey> coming;
   bool owes_key = false;
   std::uint64_t keys_used = 0;  ///< With the current one.

@@ -84,6 +84,11 @@ void write_seat_state(Writer& out, const SeatState& state) {
     out.varint(row.gained_at);
   }
   write_steps(out, state);
+  out.varint(state.renewal ? 1 : 0);
+  if (!state.renewal) return;
+  write_week(out, state.renewal->week);
+  write_week(out, state.renewal->next_week);
+  out.varint(state.renewal->air_owed.count());
 }
 
 SeatState read_seat_state(Reader& in, bool is_outdated) {
@@ -111,9 +116,12 @@ SeatState read_seat_state(Reader& in, bool is_outdated) {
   for (Seat before = 0; SeatRow & row : rows) {
     row = {read_grant(in, before), in.bounded<std::uint32_t>(), in.varint()};
     before = row.grant.seat;
+    state.barred_through = std::max(state.barred_through, row.barred_through);
   }
   state.table = std::make_shared<const std::vector<SeatRow>>(std::move(rows));
-  if (!is_outdated) read_steps(in, state);
+  if (is_outdated) return state;
+  read_steps(in, state);
+  if (in.bounded(1) == 1) state.renewal = {read_week(in), read_week(in), read_air_time(in)};
   return state;
 }
 

@@ -104,10 +104,13 @@ class Seats : public testing::Test {
     return reads([&](ByteView datagram) { return dishes_.at(seat).keyring.open(datagram); });
   }
 
-  /// With every secret that it has learnt, whatever it has been told of its package.
-  ChannelSet could_read(Seat seat) {
-    Reader in(ByteView(dishes_.at(seat).saved).subspan(sizeof(cipher::Name)));
-    cipher::LearntSecrets learnt = cipher::LearntSecrets::read(in);
+  /// With every secret that those seats have learnt, whatever they have been told of their packages.
+  ChannelSet could_read(auto... together) {
+    cipher::LearntSecrets learnt;
+    for (const Seat seat : {together...}) {
+      Reader in(ByteView(dishes_.at(seat).saved).subspan(sizeof(cipher::Name)));
+      learnt.add(cipher::LearntSecrets::read(in));
+    }
     learnt.package = ChannelSet::every();
     cipher::PacketCipher cipher(learnt.channel_keys());
     return reads([&](ByteView datagram) { return cipher.decipher(datagram); });
@@ -178,9 +181,10 @@ TEST_F(Seats, StayCutOffWhenTheirBarEnds) {
   run(3s);  // The next week's key is already coming.
   grant({{1, kNone}, {2, kCheap}});
   run(2s);
-  for (std::uint32_t week = 2; week < 5; ++week, skip(kWeek)) {
+  for (int week = 2; week < 5; ++week, skip(kWeek)) {
+    const std::uint32_t before = state_.week.number;
     run(27s, {{2, kCheap}, {3, kBoth}});
-    EXPECT_EQ(state_.week.number, week);
+    EXPECT_GT(state_.week.number, before);
     EXPECT_EQ(could_read(1), kNone);
     EXPECT_EQ(could_read(2), kCheap);
   }
@@ -194,9 +198,10 @@ TEST_F(Seats, EndWithTheirLastDayAndReturnIfTheClockWasWrong) {
   run(25s);
   EXPECT_EQ(reads(1), kBoth);
   commit_.time += 1000h;
-  run(25s);
+  run(1s);
+  EXPECT_LT(state_.week_age, 48h);
+  run(24s);
   EXPECT_EQ(could_read(1), kNone);
-  EXPECT_EQ(state_.week.number, 1U);
   commit_.time -= 1000h;
   run(3s);
   EXPECT_EQ(reads(1), kBoth);
@@ -349,6 +354,77 @@ TEST_F(Seats, KeepUpWithHundredsOfGrantsAwakeOrAsleep) {
   dishes_.at(2).keyring.open(seals.write_keys({.lineage = lineage_, .with_certificate = true}, 0,
                                               write_key_frame(cover.frame_at(0, 1000))));
   EXPECT_EQ(reads(2), kBoth);
+}
+
+TEST_F(Seats, ThatLackAChannelCannotHelpOneThatHasLostIt) {
+  grant({{1, kBoth}, {2, kBoth}, {3, kCheap}, {4, kBoth}});
+  for (const Seat seat : {1, 2, 3, 4, 7}) install(seat);
+  run(3s);
+  grant({{2, kNone}});
+  run(10s, {{1, kBoth}, {3, kCheap}});
+  grant({{4, kCheap}});  // It has heard the weeks that shut the first out.
+  run(11s, {{1, kBoth}, {3, kCheap}});
+  EXPECT_EQ(could_read(2, 7), kNone);
+  EXPECT_EQ(could_read(2, 3, 7), kCheap);
+  run(21s, {{1, kBoth}, {3, kCheap}, {4, kCheap}});
+  EXPECT_EQ(could_read(2, 3, 4, 7), kCheap);
+}
+
+TEST_F(Seats, OfALargeListAreRenewedWithNoGapUnderLoss) {
+  std::vector<Grant> grants;
+  for (Seat seat = 1; seat <= 10'000; ++seat) grants.push_back({seat * 3, seat % 2 == 0 ? kBoth : kCheap});
+  grant(grants);
+  std::map<Seat, ChannelSet> paying{{3, kCheap}};
+  for (const Seat seat : {3, 6}) install(seat);
+  for (Seat seat = 12; seat < 30'000; seat += 6000) {
+    install(seat).loss = 0.2;
+    paying[seat] = kBoth;
+  }
+  run(3s);
+  grant({{6, kNone}});
+  run(21s, paying);
+  EXPECT_EQ(could_read(6), kNone);
+  take_over();
+  install(1);
+  grant({{1, kBoth}});
+  run(5s, paying);
+  paying[1] = kBoth;
+  run(110s, paying);
+  EXPECT_EQ(could_read(3, 6), kCheap);
+}
+
+TEST_F(Seats, ThatAreCutOffInARowAfterThousandsEachGoWithinThirty) {
+  std::vector<Grant> grants;
+  for (Seat seat = 1; seat <= 100'000; ++seat) grants.push_back({seat, seat % 2 == 0 ? kBoth : kCheap});
+  grant(std::exchange(grants, {}));
+  for (Seat seat = 40; seat <= 100'000; seat += 40) grants.push_back({seat, kNone});
+  grant(grants);
+  install(4);
+  run(21s);
+  for (Seat seat = 1; seat <= 4; ++seat) {
+    grant({{seat, kNone}});
+    run(8s);
+  }
+  run(21s);
+  EXPECT_EQ(could_read(4), kNone);
+}
+
+TEST_F(Seats, OfOneGrantAreNotPushedOutByTheNext) {
+  std::array<std::vector<Grant>, 3> lists;
+  for (Seat seat = 1; seat <= 120'000; ++seat) lists[std::min(seat % 100, 2U)].push_back({seat * 2, kBoth});
+  for (const Seat seat : {60'002, 180'002}) install(seat);
+  for (const std::size_t list : {2, 1, 0}) grant(lists[list]);
+  run(15s);
+  for (const auto& [seat, dish] : dishes_) EXPECT_EQ(reads(seat), kBoth) << seat;
+}
+
+TEST_F(Seats, OfAFastCarrierDoNotWaitForASlowOne) {
+  std::vector<Grant> grants;
+  for (Seat seat = 1; seat <= 1000; ++seat) grants.push_back({seat * 2, kBoth});
+  install(2000).loss = 0;
+  commit(encode_seat_change({.number = state_.changes + 1, .key_rate = 400, .grants = grants}));
+  run(8s);
+  EXPECT_EQ(reads(2000), kBoth);
 }
 
 TEST_F(Seats, OfTwoForksGetDifferentKeys) {
