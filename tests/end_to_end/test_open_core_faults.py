@@ -5,6 +5,7 @@ import datetime
 import signal
 import time
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import redis
@@ -14,8 +15,10 @@ from harness import kestrel, wait_until
 from server_rig import answered, standbys
 from terminal_daemon import Daemon
 from test_known_faults import known_fault
+from test_real_disks_and_links import etcd_leader
 from test_seats import install, seats
 from test_server_machine_faults import with_wall_clock
+from test_sites import make_sites  # noqa: F401
 
 
 def restart_with_clocks(feed, folder, shift=None):
@@ -30,14 +33,15 @@ def restart_with_clocks(feed, folder, shift=None):
     wait_until(lambda: feed.broadcaster().status()["version"] > first, "a version under these clocks")
 
 
-def write(server, key, volume):
-    def is_acknowledged():
-        try:
-            return server.redis().hset(key, "volume", volume) == 0
-        except redis.RedisError:
-            return False
+def acknowledges(client, key, volume):
+    try:
+        return client.hset(key, "volume", volume) == 0
+    except redis.RedisError:
+        return False
 
-    wait_until(is_acknowledged, f"a write to {server.name}")
+
+def write(server, key, volume):
+    wait_until(lambda: acknowledges(server.redis(), key, volume), f"a write to {server.name}")
 
 
 def sell(feed, folder, numbers, days):
@@ -110,3 +114,31 @@ def test_a_seat_past_its_last_day_gets_no_key_from_a_slow_clock(make_feed, tmp_p
     restart_with_clocks(feed, tmp_path, "-10d")
     if opens_the_air("after"):
         pytest.fail("a seat that ended days ago deciphers the air")
+
+
+@known_fault("a forwarded request gets 200 ms for its answer, so a distant server never vouches for a write")
+def test_a_distant_server_takes_a_write_of_a_key_that_others_write(make_sites):  # noqa: F811
+    feed = make_sites("2,1", "240").feed
+    home = feed.broadcaster()
+    near, far = home.redis(), feed.servers[0 if home is feed.servers[2] else 2].redis()
+    wait_until(lambda: acknowledges(far, "K0002", 1), "a write of another key")
+    with ThreadPoolExecutor(1) as pool:
+        tries = pool.submit(lambda: [acknowledges(far, "K0001", 1) for _ in range(6)])
+        while not tries.done():
+            acknowledges(near, "K0001", 2)
+    if sum(tries.result()) < 3:
+        pytest.fail(f"the distant server acknowledged {sum(tries.result())} of 6 writes")
+
+
+@known_fault("etcd's election timeout is 200 ms, however far apart the servers are")
+def test_three_distant_sites_go_on_without_the_one_that_leads_the_log(make_sites):  # noqa: F811
+    sites = make_sites("1,1,1", "240,240,240")
+    lost = etcd_leader(sites.feed)
+    sites.cut_off(lost)
+    lost.kill()
+    left = [server for server in sites.servers if server is not lost]
+    deadline = time.monotonic() + 45
+    while not any(acknowledges(server.redis(), "K0001", 1) for server in left):
+        if time.monotonic() > deadline:
+            pytest.fail("the other two sites acknowledged nothing in 45 s")
+        time.sleep(0.2)
