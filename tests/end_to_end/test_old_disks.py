@@ -4,6 +4,7 @@ import re
 import shutil
 
 import pytest
+import redis
 
 from harness import kestrel, wait_until
 from publisher_rig import TWO_PUBLISHERS, admits, publisher
@@ -81,6 +82,38 @@ def test_terminals_never_mix_two_histories_when_every_disk_is_put_back(make_feed
         assert after == ["1.00", "3.00"]
     with Daemon(feed, tmp_path / "sleeping") as sleeping:
         assert bids(sleeping)[0] == ["1.00", "3.00"]
+
+
+def test_a_witness_that_heard_more_than_the_disks_hold_stops_publishing(make_feed, tmp_path):
+    feed = make_feed(servers=3, start=False)
+    witness, first = Daemon(feed, tmp_path / "witness"), feed.servers[0]
+    for server in feed.servers:
+        with server.config.open("a") as settings:
+            settings.write(f'\n[[witnesses]]\nname = "east"\naddress = "127.0.0.1:{witness.port}"\n')
+
+    def start_and_see_it_refuse():
+        for server in feed.servers:
+            server.start()
+        wait_until(lambda: "no longer hold" in str(first.status().get("problems")), "the objection")
+        wait_until(lambda: any(server.status().get("refusing") for server in feed.servers), "the refusal")
+        with pytest.raises(redis.RedisError):
+            first.redis().hset("K0001", "bid", "3.00")
+
+    with witness:
+        feed.start().kill()
+        for server in feed.servers:
+            copy(server.data, tmp_path / server.name)
+        feed.start().redis().hset("K0001", "bid", "2.00")
+        wait_until(lambda: bids(witness)[0][0] == "2.00", "the witness to hear it")
+        feed.kill()
+        for server in feed.servers:
+            copy(tmp_path / server.name, server.data)
+        start_and_see_it_refuse()
+        feed.kill()
+        start_and_see_it_refuse()
+    with witness:
+        feed.wait_until_healthy()
+        feed.redis().hset("K0001", "bid", "2.00")
 
 
 def test_one_current_disk_beside_two_old_ones_keeps_every_write_and_receipt(make_feed, tmp_path):

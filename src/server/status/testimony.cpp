@@ -14,7 +14,16 @@ constexpr int kConvincingStaleReplies = 6;
 /// A reply that there is no signal at all counts as so many.
 constexpr int kWeightOfDeafReply = 3;
 
+bool tells_of_loss(const nlohmann::json& status) {
+  return status.value(nlohmann::json::json_pointer("/readings/versions_lost"), Version()) > 0;
+}
+
 std::string complaint_in(const nlohmann::json& status) {
+  if (tells_of_loss(status)) {
+    return "heard versions that the servers no longer hold, so acknowledged updates may be gone. Restore a "
+           "backup "
+           "that has them, or restart the witness to accept the loss, and publish them again";
+  }
   if (status.at("state") != "live") return "cannot read: " + status.at("reason").get<std::string>();
   for (const nlohmann::json& channel : status.at("channels")) {
     if (channel.at("state") == "stale")
@@ -71,6 +80,7 @@ void Testimony::take(const std::string& reply) {
     lineage = status.at("lineage");
     time = FeedTime(Duration(std::stoll(status.at("time_ns").get<std::string>())));
     cause = status.at("cause");
+    knows_of_loss = tells_of_loss(status);
   } catch (const std::exception&) {
     complaint = "gives no status. Check its address and its token";
   }
@@ -94,7 +104,7 @@ std::vector<failover::WitnessReport> witness_reports(std::span<const Testimony> 
     if (one.cause.empty()) continue;
     const failover::WitnessReport said = report_of(one, server.lineage, feed_time);
     any_reads = any_reads || !said.read.empty();
-    any_rejects = any_rejects || one.cause == "old_lineage" || one.cause == "wrong_key";
+    any_rejects = any_rejects || one.knows_of_loss || one.cause == "old_lineage" || one.cause == "wrong_key";
     any_ignores =
         any_ignores || one.cause == "clock_skew" || one.cause == "too_old" || said.unread.meets(one.live);
     if (one.behind.empty()) continue;

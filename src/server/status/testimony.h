@@ -22,6 +22,7 @@ struct Testimony {
   std::map<ChannelIndex, Version> gaps;  ///< As in WitnessReport.
   /// How many more replies may find a channel stale, before that is no ordinary gap.
   ByChannel<int> patience{};
+  bool knows_of_loss = false;  ///< It heard versions that the present lineage has not inherited.
 
   /// Takes a terminal's status as JSON, or empty text if none came.
   void take(const std::string& reply);

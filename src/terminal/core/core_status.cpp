@@ -46,6 +46,7 @@ CoreStatus status_of(const HeardChannels& channels, const AnswerGate& gate, Inst
   status.condition = condition.condition;
   status.reason = std::move(condition.reason);
   status.lineage = feed.lineage().number();
+  status.versions_lost = feed.lineage().versions_lost();
   status.oldest_allowed = gate.oldest_allowed(channels.heard());
   status.cycle = channels.longest_cycle(channels.heard());
   status.clock_skew = feed.clock().skew();

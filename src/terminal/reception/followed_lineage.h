@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 
 #include "format/wire/seal.h"
 
@@ -31,7 +32,7 @@ class FollowedLineage {
   void move_to(LineageRank rank, LineageName name, bool has_cache) {
     if (!in_doubt_) in_doubt_ = heard_;
     if (!has_cache || rank.origin != origin_ || in_doubt_->name == 0) in_doubt_.reset();
-    origin_ = rank.origin;
+    if (std::exchange(origin_, rank.origin) != rank.origin) versions_lost_ = 0;
     heard_ = {.lineage = rank.lineage, .name = name};
   }
 
@@ -50,16 +51,32 @@ class FollowedLineage {
   bool inherits(const std::vector<Ancestor>& ancestors) {
     const Ancestor held = source_of_cache();
     in_doubt_.reset();
+    versions_lost_ += held.last - std::min(held.last, most_inherited(held, ancestors));
     return std::ranges::any_of(ancestors, [&](const Ancestor& each) {
       return each.lineage == held.lineage && each.name == held.name && held.last <= each.last &&
              held.epoch <= each.epoch;
     });
   }
 
+  /// How many versions that the terminal heard are known to be gone from the servers, with no restore since.
+  [[nodiscard]] Version versions_lost() const { return versions_lost_; }
+
  private:
+  /// The air names only the latest ancestors and one earlier one, so the absence of `held` may show nothing.
+  [[nodiscard]] Version most_inherited(const Ancestor& held, const std::vector<Ancestor>& ancestors) const {
+    if (ancestors.empty()) return heard_.last;
+    const auto later = std::ranges::upper_bound(ancestors, held.lineage, {}, &Ancestor::lineage);
+    if (later == ancestors.begin()) return later->last;
+    const auto source = std::prev(later);
+    const bool may_be_unnamed =
+        source->lineage != held.lineage && source == ancestors.begin() && later != ancestors.end();
+    return may_be_unnamed ? later->last : source->last;
+  }
+
   Lineage origin_;
   Ancestor heard_;
   std::optional<Ancestor> in_doubt_;
+  Version versions_lost_ = 0;
 };
 
 }  // namespace kestrel::core

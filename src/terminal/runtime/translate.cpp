@@ -106,6 +106,8 @@ std::vector<Reading> readings_of(const core::CoreStatus& status) {
       {"gaps_abandoned", "Gaps that could not be repaired", true, status.gaps_abandoned},
       {"contradictions", "Times that signed data made no sense, and the cache was dropped", true,
        status.contradictions},
+      {"versions_lost", "Versions that were heard, and that the servers then lost without a restore", false,
+       status.versions_lost},
       {"datagrams", "Datagrams received", true, heard.datagrams},
       {"datagrams_damaged", "Datagrams cut short or with a bad checksum", true, heard.damaged},
       {"datagrams_other_feed", "Datagrams of another feed", true, heard.other_feed},

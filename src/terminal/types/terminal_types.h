@@ -220,6 +220,7 @@ struct CoreStatus : ChannelCounts {
   std::uint64_t gaps = 0;
   std::uint64_t gaps_abandoned = 0;
   std::uint64_t contradictions = 0;   ///< Times that signed data made no sense, and the cache was dropped.
+  Version versions_lost = 0;          ///< As in FollowedLineage.
   std::uint64_t reads_completed = 0;  ///< Rises when an open read gains its last record.
 };
 
