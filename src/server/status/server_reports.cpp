@@ -11,14 +11,40 @@ namespace {
 constexpr Duration kAnswerTimeout = std::chrono::seconds(1);
 constexpr Duration kPollInterval = std::chrono::milliseconds(500);
 
-Report ask(peers::PeerClient& server, const std::string& name) {
+Report ask(peers::PeerClient& server, const std::string& name, const std::stop_token& stop = {}) {
   try {
-    return Report::parse(server.ask(peers::PeerRequest::kStatus, {}, kAnswerTimeout));
+    return Report::parse(server.ask(peers::PeerRequest::kStatus, {}, kAnswerTimeout, stop));
   } catch (const peers::PeerError& error) {
     return missing_report(name, error.what());
   } catch (const Report::exception& error) {
     return missing_report(name, error.what());
   }
+}
+
+std::vector<Report> ask_each(const settings::ServerConfig& config,
+                             const std::vector<settings::ServerAddress>& servers,
+                             bool broadcaster_is_enough) {
+  const auto prompt = std::chrono::steady_clock::now() + kAnswerTimeout;
+  std::stop_source enough;
+  std::vector<std::shared_future<Report>> calls;
+  calls.reserve(servers.size());
+  for (const settings::ServerAddress& server : servers) {
+    calls.emplace_back(std::async(std::launch::async, [&] {
+      peers::PeerClient client(config, server);
+      return ask(client, server.name, enough.get_token());
+    }));
+  }
+  const auto broadcasts = [&](const std::shared_future<Report>& call) {
+    return call.wait_until(prompt) == std::future_status::ready && call.get().at("role") == "broadcaster";
+  };
+  if (broadcaster_is_enough) {
+    for (const std::shared_future<Report>& call : calls) call.wait_until(prompt);
+    if (std::ranges::any_of(calls, broadcasts)) enough.request_stop();
+  }
+  std::vector<Report> reports;
+  reports.reserve(calls.size());
+  for (const std::shared_future<Report>& call : calls) reports.push_back(call.get());
+  return reports;
 }
 
 }  // namespace
@@ -29,18 +55,11 @@ std::vector<Report> gather_reports(const settings::ServerConfig& config) {
 
 std::vector<Report> gather_reports(const settings::ServerConfig& config,
                                    const std::vector<settings::ServerAddress>& servers) {
-  std::vector<std::future<Report>> calls;
-  calls.reserve(servers.size());
-  for (const settings::ServerAddress& server : servers) {
-    calls.push_back(std::async(std::launch::async, [&] {
-      peers::PeerClient client(config, server);
-      return ask(client, server.name);
-    }));
-  }
-  std::vector<Report> reports;
-  reports.reserve(calls.size());
-  for (std::future<Report>& call : calls) reports.push_back(call.get());
-  return reports;
+  return ask_each(config, servers, false);
+}
+
+std::vector<Report> seek_broadcaster(const settings::ServerConfig& config) {
+  return ask_each(config, config.servers, true);
 }
 
 PeerReports::PeerReports(const settings::ServerConfig& config)

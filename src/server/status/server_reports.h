@@ -13,6 +13,8 @@ namespace kestrel::status {
 std::vector<Report> gather_reports(const settings::ServerConfig& config);
 std::vector<Report> gather_reports(const settings::ServerConfig& config,
                                    const std::vector<settings::ServerAddress>& servers);
+/// Likewise, but waits for distant or silent servers only if no nearer one broadcasts.
+std::vector<Report> seek_broadcaster(const settings::ServerConfig& config);
 
 /// Keeps the other servers' reports fresh, so that a hung one never delays this server's status port.
 class PeerReports {

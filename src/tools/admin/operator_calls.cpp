@@ -19,7 +19,7 @@ constexpr Duration kCallTimeout = std::chrono::seconds(1);
 constexpr Duration kChangeTimeout = std::chrono::seconds(10);
 
 status::Report gather(const settings::ServerConfig& config) {
-  return status::feed_status(status::gather_reports(config));
+  return status::feed_status(status::seek_broadcaster(config));
 }
 
 PeerClient broadcaster_in(const status::Report& feed, const settings::ServerConfig& config) {
