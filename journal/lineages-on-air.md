@@ -70,4 +70,4 @@ number and stays in its site. At first it became a site of its own, [which was a
 - A terminal of 0.3.0 knows only the number.
 - A terminal that never heard the successor follows an abandoned site. If that site's number has passed the successor's too, the
   successor refuses to publish once it hears it, until its servers are restarted.
-- Servers know checkpoints by number alone. Disks from two histories with one number, brought together in one cluster, are not told apart.
+- Checkpoints have [their lineage's name](bugs/two-histories-with-one-number.md) only from 0.6.0 on.

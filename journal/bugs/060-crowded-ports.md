@@ -22,8 +22,8 @@ gRPC closes an evicted connection a moment later, and at first nothing bounded t
 Crowds took a server to between 1,087 and 1,607 descriptors in eight runs. Those that gRPC has yet to close now count against the 32, and a new connection waits its turn outside gRPC, where the listener can close it at once.
 The first try paused the listener instead. A caller then stood behind the whole crowd, and on a busy machine one backup in eight failed.
 
-**Left.** etcd listens on its own peer port, in its own process, and has no such bound. A crowd there would need as many
-connections as the hard limit allows.
+**etcd's port.** etcd listens in its own process, and has no such bound. While it votes, its supervisor ends all but the 100 connections that were sent most, four times a second.
+A crowd can still grow between two looks, while the member joins, or where the system keeps a server from its child's sockets.
 
 **Cost.** One more thread for each gRPC port, and a lock for each call.
 

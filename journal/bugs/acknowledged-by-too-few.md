@@ -22,10 +22,10 @@ but etcd cannot make a removal conditional, so they are counted too.
 or one server confirmed off and an old disk of three. The servers then see exactly what they would if the write had never been made and the copy were current, and in that case P6 has them go on.
 
 A second model read that proof, and found that it holds only if nothing that is left has heard of the write. But a write airs before it is acknowledged, so a witness, or the monitor of a server
-that was cut off from the log, may have heard its version. The two histories then differ. Servers could also stop and ask in both, which costs only availability. So this stays a known issue.
+that was cut off from the log, may have heard its version. The two histories then differ. Servers could also stop and ask in both, which costs only availability. [A witness now objects](old-copies-lose-writes-unnoticed.md).
 
 **Cost.** Where one site has a majority, a crash or a cut of the other stops publishing until it returns or the operator confirms it off. Writes of the first 2 s then end with an unknown outcome.
-With three of five left, a restart of one stops acknowledgements until it has rejoined. A server that has been added and not started counts as a failed one.
+With three of five left, a restart of one stops acknowledgements until it has rejoined.
 
 A site that was shut down and starts again while it is cut off still counts as off, since the others cannot know. The status says throughout that only one site holds the updates.
 

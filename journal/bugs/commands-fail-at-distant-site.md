@@ -11,6 +11,8 @@ are run at B. Each exited with 1, in 3 of 3 runs. In the one run that tried them
 **Cause**, from reading the code. `gather_reports` (src/server/status/server_reports.cpp) allows 1 s for a new connection, its TLS and the call, which
 take about four round trips. Every retry opens a new one. `kCallTimeout` in src/tools/admin/operator_calls.cpp is 1 s too.
 
-**Fix.** None has been tried yet.
+**Fix.** A command's first call to a server has 3 s more, for the connection. A command that only seeks the broadcaster still waits just 1 s for the others once it has found it.
 
-**Test.** `test_a_command_reaches_a_distant_broadcaster` is a strict expected failure.
+**Cost.** `status` waits about 3 s for a paused or dark server, and so does the end of a change of schema or publishers.
+
+**Test.** `test_a_command_reaches_a_distant_broadcaster`, at 600 ms.

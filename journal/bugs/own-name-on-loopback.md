@@ -1,4 +1,4 @@
-# A server whose name resolves to loopback listens only there (open)
+# A server whose name resolves to loopback listens only there
 
 **Found by** a model tester, in 0.5.0.
 
@@ -7,6 +7,7 @@ that address.
 
 **Cause.** A server resolves its own name, and accepts a loopback address in a feed that is off loopback.
 
-**Fix.** None has been tried.
+**Fix.** Such a server refuses to start if another server's name resolves elsewhere, and says what to change. Listening on every address instead
+would open the status port on networks that the operator never named.
 
-**Test.** There is none yet.
+**Test.** `test_a_server_whose_own_name_is_on_loopback_says_so`.

@@ -12,8 +12,9 @@ that permit nor a promise from its first seed. The feed then asks for `kestrel r
 
 **Cost.** The permit has format 2. A first start with most `data` folders missing now needs a recovery.
 
-**Still open.** A restore may reach only one server, which may let another seed from its permit and then never join. If the others both lose their disks, the log begins again.
-The disks look as they do after an interrupted first seed, so a fix needs a note that the permit was handed out, on a disk that was too unfit to seed. None was tried, since time ran out.
-The expected failure `DiskRule.APermitFromWhichAnotherServerSeededDoesNotHideADoubleLoss` shows it.
+**A lent permit.** A restore may reach only one server, which may let another seed from its permit and then never join. The first fix missed that. Once a holder of the permit
+has promised a first generation, every server now counts as named. Holders promise last, so a seed that is cut short leaves no such trace before the others can show theirs.
+A permit is therefore not used while no disk that holds it takes writes. The model has no lending, so only
+`DiskRule.APermitFromWhichAnotherServerSeededDoesNotHideADoubleLoss` and `DiskRule.APermitIsNotLentByADiskThatCouldNotNoteIt` check this.
 
 **Tests.** `DiskRule.APermitBeginsNoLogThatAMajorityMayHaveBegunAndLost`, `test_an_unspent_permit_does_not_hide_the_loss_of_two_disks`, and `TRUST_PERMIT` in `supervisors.pml`.

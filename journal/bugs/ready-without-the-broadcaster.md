@@ -1,4 +1,4 @@
-# A server that cannot reach the broadcaster stays ready (open)
+# A server that cannot reach the broadcaster stays ready (open in part)
 
 **Found by** a model tester, in 0.5.0.
 
@@ -7,6 +7,8 @@ after 9 s with a closed connection.
 
 **Cause.** `serves_publishers` asks only whether versions are applied.
 
-**Fix.** None has been tried.
+**Fix.** `/ready` fails once the server has not heard the broadcaster for 4 s.
 
-**Test.** There is none yet.
+**Left.** A write that is sent there all the same still ends after 9 s with an unknown outcome.
+
+**Test.** `test_a_server_that_cannot_reach_the_broadcaster_is_not_ready`.

@@ -10,6 +10,6 @@ afterwards, in 3 of 3 runs. With a second uplink the feed went on.
 **Cause**, from reading the code. `ServerChange::obstacle_to` (src/tools/admin/server_changes.cpp) counts ready voters, and does not ask whether one
 that stays has an uplink.
 
-**Fix.** None has been tried yet.
+**Fix.** The command refuses to remove a running server with an uplink unless another that answers has one.
 
-**Test.** `test_the_last_server_with_an_uplink_is_not_removed` is a strict expected failure.
+**Test.** `test_the_last_server_with_an_uplink_is_not_removed`.

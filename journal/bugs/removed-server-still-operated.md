@@ -11,10 +11,13 @@ supervisors' question, by which servers learn of a change, and the list of membe
 
 **Cost.** Commands need the bundle of a present server. A server that has not heard of a new one refuses it until that has asked.
 
-**Left.** This is open in part. etcd's peer port still accepts the certificate, the supervisors' question can carry a false list
-to a server without a quorum, and a server that shared a host with another is not told apart. The machine also holds the signing
-key and the seats' secrets. Closing these takes a new authority at each removal, which was not tried. Until then the machine must
-be wiped.
+**Revocation.** That left etcd's peer port open, let the supervisors' question carry a false list, and did not tell apart two servers of one host.
+So each voter notes its certificate's serial number in the log, and every disk keeps a copy, which outlasts a restore. A certificate that no listed
+server has voted with is refused on both gRPC ports, and goes into the revocation list that etcd reads at each handshake, about 2 s after its member
+has gone. Its question is answered with the list and with who writes, and its own list is ignored.
 
-**Test.** `test_a_removed_servers_bundle_runs_no_command`. `test_a_removed_servers_certificate_does_not_open_the_logs_port` is an
-expected failure.
+**Left.** A certificate that never voted under 0.6.0 is known by its host alone, and so still opens etcd's port. etcd keeps a connection that was open
+already. A server with an empty disk knows no revocation until it votes. The machine also holds the signing key and the seats' secrets, so it must be wiped.
+
+**Tests.** `test_a_removed_servers_bundle_runs_no_command`, `test_a_removed_servers_certificate_does_not_open_the_logs_port` and
+`test_a_removed_server_is_told_apart_from_another_on_its_host`. `test_the_certificate_of_a_server_that_never_voted_is_revoked_too` is an expected failure.

@@ -1,4 +1,4 @@
-# One slow link stops the feed (open)
+# One slow link stops the feed (open in part)
 
 **Found by** a model tester, in 0.5.0.
 
@@ -9,6 +9,12 @@ nor in 200 s.
 **Cause.** By reading, a leader gives way for a slow disk but not for a slow link, and the others must then copy its log through that link.
 A learner is never evicted while its supervisor answers.
 
-**Fix.** None has been tried.
+**Fix.** A leader offers its place when a write has waited for half a second while two of its connections had more to send than the network took.
+A learner whose link has held its copy under 1 MB/s for 5 s says so. It then joins last, and one with a sound link may take its seat.
+A fixed time for each learner would have made large logs evict each other. In one run each, the longest stops were 2 s and 8.5 s.
 
-**Test.** There is none yet.
+**Cost.** Where every link is too slow, the leadership moves about three times in 30 s.
+
+**Left.** A server may never join over a link that the log fills. If all members stop anyway, the best log must still be copied through its server's link.
+
+**Tests.** `test_a_leader_with_a_slow_link_gives_way` and `DiskRule.AServerWithASlowLinkJoinsLast`.

@@ -1,4 +1,4 @@
-# `status` fails while a witness or sites are being added (open)
+# `status` fails while a witness or sites are being added
 
 **Found by** a model tester, in 0.5.0.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The servers compare the settings with which they started, and each difference is a problem.
 
-**Fix.** None has been tried.
+**Fix.** Each server also reports what its file says now. A difference in sites, witnesses or destinations is only a caution while all files agree.
 
-**Test.** There is none yet.
+**Cost.** The feed is healthy though a server that was never restarted goes by the old setting.
+
+**Test.** `test_the_feed_is_healthy_between_the_restarts_that_give_it_sites`.

@@ -1,6 +1,8 @@
 """Two of three servers cannot reach each other, and both reach the third."""
 
+import contextlib
 import functools
+import http.client
 import os
 import subprocess
 import threading
@@ -66,11 +68,11 @@ def start_feed(make_feed, machines, *air, healthy=True):
     return feed.start() if healthy else feed
 
 
-def write_bulk(server, stopping):
+def write_bulk(server, stopping, key="BULK"):
     """Enough to fill the leader's connection to a member that has gone quiet."""
     while not stopping.wait(0.05):
         try:
-            server.redis().hset("BULK", "name", os.urandom(1500).hex())
+            server.redis().hset(key, "name", os.urandom(1500).hex())
         except redis.RedisError:
             pass
 
@@ -106,3 +108,46 @@ def test_the_two_that_can_write_go_on_undisturbed(make_feed, machines, restarts)
     publisher.advance()
     assert majority == {server: etcd_of(server) for server in majority}
     publisher.check(feed.start().servers[feed.servers.index(cut_off)])
+
+
+def test_a_server_that_cannot_reach_the_broadcaster_is_not_ready(make_feed, machines):
+    feed = start_feed(make_feed, machines)
+    leaders = wait_until(
+        lambda: [each["name"] for each in members(feed.servers[0])["members"] if each["leads"]]
+    )
+    sender, cut_off = (server for server in feed.servers if server.name != leaders[0])
+    kestrel("handover", sender.config, "--to", sender.name)
+    machines[sender.host].lose_all_to(machines[cut_off.host])
+    machines[cut_off.host].lose_all_to(machines[sender.host])
+
+    def is_ready():
+        with contextlib.closing(http.client.HTTPConnection(cut_off.host, cut_off.port + 1)) as link:
+            link.request("GET", "/ready")
+            return link.getresponse().status == 200
+
+    wait_until(lambda: not is_ready() or sender.status()["role"] != "broadcaster", "it to stand back")
+    for machine in machines.values():
+        machine.repair()
+    wait_until(is_ready, "it to be ready again")
+
+
+def test_a_leader_with_a_slow_link_gives_way(make_feed, machines):
+    feed = start_feed(make_feed, machines)
+    leaders = wait_until(
+        lambda: [each["name"] for each in members(feed.servers[0])["members"] if each["leads"]]
+    )
+    slow, sender, _ = sorted(feed.servers, key=lambda server: server.name not in leaders)
+    kestrel("handover", sender.config, "--to", sender.name)
+    limit = "tc qdisc add dev eth0 root tbf rate 600kbit burst 10k latency 50ms"
+    subprocess.run([*machines[slow.host].wrapper, *limit.split()], check=True)
+    stopping = threading.Event()
+    for number in range(30):
+        threading.Thread(target=write_bulk, args=(sender, stopping, f"B{number}"), daemon=True).start()
+    try:
+        wait_until(
+            lambda: any(each["leads"] and each["name"] != slow.name for each in members(sender)["members"]),
+            "another leader",
+        )
+    finally:
+        stopping.set()
+    assert "starting generation 2" not in "".join(server.log.read_text() for server in feed.servers)

@@ -154,3 +154,24 @@ def test_a_server_whose_data_folder_has_gone_is_not_healthy(make_feed, all_say):
     server.data.mkdir(exist_ok=True)
     time.sleep(2)
     assert "s3 has lost its data folder." in server.status()["problems"]
+
+
+def test_the_feed_is_healthy_between_the_restarts_that_give_it_sites(make_feed):
+    feed = make_feed(servers=3)
+    first = feed.servers[0]
+
+    def name_sites(server):
+        text = server.config.read_text()
+        for each in feed.servers:
+            heading = f'[[servers]]\nname = "{each.name}"\n'
+            text = text.replace(heading, f'{heading}site = "at-{each.name}"\n')
+        server.config.write_text(text)
+
+    name_sites(first)
+    first.stop()
+    first.start()
+    wait_until(lambda: "must be the same" in str(first.status().get("problems")), "the difference")
+    for server in feed.servers[1:]:
+        name_sites(server)
+    feed.wait_until_healthy()
+    wait_until(lambda: "until each server has restarted" in str(first.status()["cautions"]), "the caution")

@@ -5,7 +5,7 @@ import socket
 
 import pytest
 
-from harness import wait_until
+from harness import kestrel, wait_until
 from rig.programs import run
 
 CLONE_NEWNS = 0x20000
@@ -47,3 +47,10 @@ def test_a_name_with_both_kinds_of_address_takes_publishers_by_ipv4(resolve_only
     (tmp_path / "hosts").write_text("::1 localhost\n127.0.0.1 localhost\n")
     server = make_feed("--hosts", "localhost").servers[0]
     socket.create_connection(("127.0.0.1", server.port)).close()
+
+
+def test_a_server_whose_own_name_is_on_loopback_says_so(resolve_only, make_feed, tmp_path):
+    (tmp_path / "hosts").write_text("127.0.1.1 h1.test\n192.0.2.2 h2.test\n192.0.2.3 h3.test\n")
+    options = "--hosts", "h1.test,h2.test,h3.test", "--publisher", "quotes", "--interface", "lo"
+    server = make_feed(*options, servers=3, start=False).servers[0]
+    assert "loopback address 127.0.1.1" in kestrel("serve", server.config, check=False).stderr

@@ -23,7 +23,7 @@ from server_rig import answered
 from terminal_daemon import Daemon
 from test_known_faults import known_fault
 from test_seats import await_reading, install, seats, write_list
-from test_server_changes import add, await_end, change, listed
+from test_server_changes import add, await_end, change, listed, place
 
 PLAIN = "--clear-air", "--no-login"
 
@@ -351,17 +351,44 @@ def test_a_removed_servers_bundle_runs_no_command(make_feed, tmp_path):
         assert "no longer" in kestrel(*command, "--config", removed.config, check=False).stderr
 
 
-@known_fault("etcd accepts every certificate of the feed's authority")
-def test_a_removed_servers_certificate_does_not_open_the_logs_port(make_feed, tmp_path):
-    feed, removed = feed_with_a_removed_server(make_feed, tmp_path / "backup")
-    context = ssl.create_default_context(cafile=feed.folder / "authority.pem")
-    context.load_cert_chain(removed.bundle / "tls/server.pem", removed.bundle / "tls/server.key")
-    server = feed.servers[0]
+def lists_members(server, caller):
+    context = ssl.create_default_context(cafile=caller.bundle / "tls/authority.pem")
+    context.load_cert_chain(caller.bundle / "tls/server.pem", caller.bundle / "tls/server.key")
     with socket.create_connection((server.host, server.port + 3)) as link, contextlib.suppress(OSError):
         with context.wrap_socket(link, server_hostname=server.host) as secure:
             secure.sendall(b"GET /members HTTP/1.0\r\n\r\n")
-            if b" 200 " in secure.recv(100):
-                pytest.fail("it lists the members")
+            return b" 200 " in secure.recv(100)
+
+
+@known_fault("only a voter notes its certificate")
+def test_the_certificate_of_a_server_that_never_voted_is_revoked_too(make_feed):
+    feed = make_feed("--tls", servers=3)
+    unused = place(feed, "add", "s5", "127.0.5.1")
+    change(feed, "remove", unused.name)
+    add(feed, "s4", "127.0.4.1")
+    change(feed, "remove", "s4")
+    await_end(feed, voter := feed.servers[3])
+    wait_until(lambda: not lists_members(feed.servers[0], voter), "a later revocation")
+    if lists_members(feed.servers[0], unused):
+        pytest.fail("it lists the members")
+
+
+def test_a_removed_servers_certificate_does_not_open_the_logs_port(make_feed, tmp_path):
+    feed, removed = feed_with_a_removed_server(make_feed, tmp_path / "backup")
+    wait_until(lambda: not any(lists_members(server, removed) for server in feed.servers), "the revocation")
+    feed.restore(tmp_path / "backup")
+    for server in feed.start().servers:
+        assert lists_members(server, feed.servers[0]) and not lists_members(server, removed)
+
+
+def test_a_removed_server_is_told_apart_from_another_on_its_host(make_feed, tmp_path):
+    feed = make_feed("--tls", servers=5)
+    removed = feed.servers[0]
+    wait_until((removed.data / "log/certificates").exists, "its certificate to be noted")
+    kestrel("server", "remove", removed.name, "--config", removed.config)
+    assert "no longer" in kestrel("backup", "--config", removed.config, tmp_path / "b", check=False).stderr
+    seen = kestrel("members", "--config", removed.config, check=False).stdout
+    assert "no longer takes" in seen and "voting" not in seen
 
 
 def test_a_feed_is_not_healthy_without_a_server_that_its_restore_overlooked(make_feed, tmp_path):

@@ -37,12 +37,12 @@ def put_back(server):
         (kept / name).rename(server.data / name)
 
 
-def go_back(feed):
+def go_back(feed, put=put_back):
     """The steps under "Two histories" in docs/operations.md."""
     wait_until(lambda: all(map(has_kept_discards, feed.servers)), "the copies")
     feed.kill()
     for server in feed.servers:
-        put_back(server)
+        put(server)
     recover_where_told(feed, max(feed.servers, key=offered_version))
 
 
@@ -152,7 +152,31 @@ def test_the_way_back_keeps_what_was_acknowledged_without_the_restored_server(ma
     assert feed.start().redis().hget("K0001", "bid") == "2.00"
 
 
-def test_terminals_follow_the_way_back_from_a_restore_that_was_ahead_of_the_clock(make_feed, tmp_path):
+def test_the_way_back_refuses_a_shorter_copy(make_feed, tmp_path):
+    feed = make_feed(servers=3)
+    first, _, short = feed.servers
+    kestrel("backup", "--config", first.config, tmp_path / "backup")
+    short.stop()
+    first.redis().hset("K0001", "bid", "2.00")
+    feed.restore(tmp_path / "backup", on=short)
+    feed.start()
+    wait_until(lambda: all(map(has_kept_discards, feed.servers)), "the copies")
+    feed.kill()
+    for server in feed.servers:
+        put_back(server)
+    recovery = "recover", short.config, "--accept-loss-after", offered_version(short)
+    assert "no answer from s1,s2" in kestrel(*recovery, check=False).stderr
+    feed.start_around(short)
+    wait_until(lambda: "Recover there" in kestrel(*recovery, check=False).stderr, "the longer copy's name")
+
+
+def replace_all_data(server):
+    old = server.data.rename(server.bundle / "old data")
+    next((old / "discarded").iterdir()).rename(server.data)
+
+
+@pytest.mark.parametrize("put", [put_back, replace_all_data])
+def test_terminals_follow_the_way_back_from_a_restore_that_was_ahead_of_the_clock(make_feed, tmp_path, put):
     feed = make_feed()
     (server,) = feed.servers
     kestrel("backup", "--config", server.config, tmp_path / "backup")
@@ -163,7 +187,7 @@ def test_terminals_follow_the_way_back_from_a_restore_that_was_ahead_of_the_cloc
         seen, restored = bids(terminal)
         assert seen[0] == "1.00"
         server.stop()
-        go_back(feed)
+        go_back(feed, put)
         assert feed.start().broadcaster().status()["lineage"] > restored
         wait_until(lambda: bids(terminal)[0][0] == "2.00", "the terminal to follow")
 

@@ -151,6 +151,52 @@ def test_a_crash_in_the_removal_of_a_fourth_server_does_not_stop_the_feed(make_f
     writer.check(leader)
 
 
+def test_a_server_that_has_yet_to_start_does_not_count_as_a_failed_one(make_feed):
+    feed = make_feed(servers=3)
+    place(feed, "add", "s4", "127.0.4.1")
+    crashed, *others = feed.servers
+    crashed.kill()
+    writer = Publisher(others)
+    writer.advance()
+    writer.check(others[0])
+
+
+def test_a_server_that_is_lost_beside_a_move_needs_no_recovery(make_feed):
+    feed = make_feed(servers=3)
+    old, lost, left = feed.servers
+    writer = Publisher([left])
+    moved = place(feed, "move", old.name, "127.0.1.1")
+    await_end(feed, old)
+    writer.advance()
+    lost.kill()
+    feed.servers.append(moved)
+    moved.start()
+    wait_until(lambda: "waiting for s2 to answer" in moved.log.read_text(), "the moved server")
+    kestrel("replace", "--config", left.config, lost.name, "--confirm-off")
+    writer.advance()
+    writer.check(left)
+
+
+def test_the_servers_change_only_while_a_second_site_can_store_the_list(make_feed):
+    feed = make_feed("--sites", "B,A,A,A,A", servers=5)
+    far, removed, *others = feed.servers
+    far.kill()
+    assert "no second site" in refusal(feed, "remove", removed.name)
+    assert len(listed(others[0])) == 5
+    kestrel("replace", "--config", others[0].config, far.name, "--confirm-off")
+    change(feed, "remove", removed.name)
+    await_end(feed, removed)
+
+
+def test_the_last_server_with_an_uplink_is_not_removed(make_feed):
+    feed = make_feed(servers=5, start=False)
+    sender, *others = feed.servers
+    for server in others:
+        server.config.write_text(server.config.read_text().replace("[air]\n", '[air]\nuplink = "none"\n'))
+    feed.start()
+    assert "last running server with an uplink" in refusal(feed, "remove", sender.name)
+
+
 def test_a_restore_keeps_the_changed_servers(make_feed, tmp_path):
     feed = make_feed(servers=3)
     kestrel("backup", "--config", feed.servers[0].config, tmp_path / "backup")

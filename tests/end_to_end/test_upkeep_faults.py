@@ -57,11 +57,8 @@ def test_a_recovery_sees_the_quorum_of_a_distant_site(from_afar):
     assert "have a quorum" in done.stderr
 
 
-@known_fault("a command allows a second for a new connection and its call")
 def test_a_command_reaches_a_distant_broadcaster(from_afar):
     done = from_afar("schema")
-    if "no server is broadcasting" in done.stderr:
-        pytest.fail(done.stderr)
     assert done.returncode == 0, done.stderr
 
 
@@ -145,19 +142,6 @@ def test_a_restore_keeps_a_server_whose_popularity_file_was_refused(make_feed, t
         wait_until(lambda: restore.poll() is not None or not server.running(), "the restore")
     if not server.running():
         pytest.fail("the server has ended")
-
-
-@known_fault("a change of servers does not ask which have an uplink")
-def test_the_last_server_with_an_uplink_is_not_removed(make_feed):
-    feed = make_feed(servers=5, start=False)
-    sender, *others = feed.servers
-    for server in others:
-        edit(server, "[air]\n", '[air]\nuplink = "none"\n')
-    feed.start()
-    done = command(others[0], "server", "remove", sender.name, check=False)
-    if done.returncode == 0:
-        pytest.fail("no server that is left may broadcast")
-    assert "uplink" in done.stderr
 
 
 @known_fault("only `create` and `add-channel` compare the rate with the channels")

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "base/record/lineage.h"
 #include "server/loads/load_state.h"
 #include "server/store/channel_stores.h"
 
@@ -16,6 +17,7 @@ struct Checkpoint {
   Bytes server_state;      ///< Opaque here. Empty stands for a new feed's.
   loads::LoadState loads;  ///< Kept beside the store, since it changes with that and may be as long to write.
   std::string servers;     ///< Their latest list, encoded, once that has changed. Only a restore reads it.
+  LineageName name = 0;    ///< Of its lineage.
 };
 
 /// A checkpoint that is still to be written, once, while its store may go on.
@@ -27,7 +29,8 @@ struct Snapshot {
         time(checkpoint.time),
         encode_server_state([bytes = checkpoint.server_state] { return bytes; }),
         loads(checkpoint.loads),
-        servers(checkpoint.servers) {
+        servers(checkpoint.servers),
+        name(checkpoint.name) {
     for (const ChannelIndex channel : checkpoint.store.channels())
       pages.push_back(std::make_shared<store::PastVersion>(checkpoint.store[channel]));
   }
@@ -41,6 +44,7 @@ struct Snapshot {
   std::function<Bytes()> encode_server_state;  ///< Left to the writer, since it may be tens of megabytes.
   loads::LoadState loads;
   std::string servers;
+  LineageName name;
 };
 
 /// Replaces `file` atomically and durably, or throws std::system_error and leaves it as it was.

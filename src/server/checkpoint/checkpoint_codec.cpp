@@ -149,7 +149,10 @@ void encode_checkpoint(Snapshot snapshot, const std::function<void(ByteView)>& w
       for (const Bytes& page : pieces) write(page);
     }
   }
-  if (!snapshot.servers.empty()) write(stored({snapshot.servers.begin(), snapshot.servers.end()}));
+  if (snapshot.name == 0 && snapshot.servers.empty()) return;
+  out.fixed(snapshot.name);
+  out.raw(as_bytes(snapshot.servers));
+  write(stored(piece));
 }
 
 Checkpoint decode_checkpoint(const std::function<std::optional<ByteView>()>& next, const Expand& expand,
@@ -185,10 +188,14 @@ Checkpoint decode_checkpoint(const std::function<std::optional<ByteView>()>& nex
             [&](std::size_t channel) {
               stores[channel] = {schema, version, std::move(pages[channel])};
             });
-  Bytes servers;
+  LineageName name = 0;
+  std::string servers;
   if (const std::optional<ByteView> last = next()) {
-    servers = expanded({last->begin(), last->end()});
-    if (servers.empty() || next()) throw FormatError("the checkpoint goes on past its end");
+    const Bytes piece = expanded({last->begin(), last->end()});
+    Reader in(piece);
+    name = in.fixed<LineageName>();
+    servers = as_text(in.rest());
+    if ((name == 0 && servers.empty()) || next()) throw FormatError("the checkpoint goes on past its end");
   }
   return {feed,
           lineage,
@@ -196,7 +203,8 @@ Checkpoint decode_checkpoint(const std::function<std::optional<ByteView>()>& nex
           store::ChannelStores(std::move(stores)),
           std::move(server_state),
           std::move(loads),
-          std::string(as_text(servers))};
+          std::move(servers),
+          name};
 }
 
 }  // namespace kestrel::checkpoint

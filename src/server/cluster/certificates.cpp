@@ -38,6 +38,11 @@ std::shared_ptr<BIO> reader_of(const std::string& text) {
   return own(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())), BIO_free);
 }
 
+/// Null unless the text is a certificate.
+std::shared_ptr<X509> parse_certificate(const std::string& text) {
+  return {PEM_read_bio_X509(reader_of(text).get(), nullptr, nullptr, nullptr), X509_free};
+}
+
 template <typename Write>
 std::string pem_text(Write write) {
   const auto buffer = own(BIO_new(BIO_s_mem()), BIO_free);
@@ -151,9 +156,32 @@ PeerCertificates certify_by_secret(ByteView secret, const std::string& host) {
   return {authority.certificate, certify_host(authority, host)};
 }
 
+std::string serial_of(const std::string& certificate) {
+  const std::shared_ptr<X509> parsed = parse_certificate(certificate);
+  if (!parsed) return "";
+  const auto number = own(ASN1_INTEGER_to_BN(X509_get0_serialNumber(parsed.get()), nullptr), BN_free);
+  return own(BN_bn2hex(number.get()), [](char* text) { OPENSSL_free(text); }).get();
+}
+
+std::string make_revocation_list(const Serials& revoked) {
+  const auto list = own(X509_CRL_new(), X509_CRL_free);
+  const auto since = own(ASN1_TIME_set(nullptr, 0), ASN1_TIME_free);
+  check(X509_CRL_set_version(list.get(), X509_CRL_VERSION_2) == 1 &&
+        X509_CRL_set1_lastUpdate(list.get(), since.get()) == 1);
+  for (const std::string& serial : revoked) {
+    const std::string text = serial.starts_with('-') ? "-0x" + serial.substr(1) : "0x" + serial;
+    const auto number = own(s2i_ASN1_INTEGER(nullptr, text.c_str()), ASN1_INTEGER_free);
+    const auto entry = own(X509_REVOKED_new(), X509_REVOKED_free);
+    check(X509_REVOKED_set_serialNumber(entry.get(), number.get()) == 1 &&
+          X509_REVOKED_set_revocationDate(entry.get(), since.get()) == 1 &&
+          X509_CRL_add0_revoked(list.get(), X509_REVOKED_dup(entry.get())) == 1);
+  }
+  check(X509_CRL_sign(list.get(), fresh_key().get(), EVP_sha256()) > 0);
+  return pem_text([&](BIO* out) { return PEM_write_bio_X509_CRL(out, list.get()); });
+}
+
 bool is_for_any_of(const std::string& certificate, std::span<const std::string> hosts) {
-  const std::shared_ptr<X509> parsed(
-      PEM_read_bio_X509(reader_of(certificate).get(), nullptr, nullptr, nullptr), X509_free);
+  const std::shared_ptr<X509> parsed = parse_certificate(certificate);
   return parsed && std::ranges::any_of(hosts, [&](const std::string& host) {
            return X509_check_ip_asc(parsed.get(), host.c_str(), 0) == 1 ||
                   X509_check_host(parsed.get(), host.data(), host.size(), 0, nullptr) == 1;

@@ -1,6 +1,7 @@
 // A feed's own certificate authority, for TLS among its servers and from its publishers.
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "base/record/bytes.h"
@@ -26,5 +27,12 @@ CertifiedKey certify_host(const CertifiedKey& authority, const std::string& host
 PeerCertificates certify_by_secret(ByteView secret, const std::string& host);
 /// Whether the certificate names one of these addresses or host names. Its signature is not checked.
 bool is_for_any_of(const std::string& certificate, std::span<const std::string> hosts);
+
+/// Certificates' serial numbers, in hexadecimal.
+using Serials = std::set<std::string>;
+/// Empty unless the text is a certificate.
+std::string serial_of(const std::string& certificate);
+/// A revocation list for etcd, which does not ask who has signed it.
+std::string make_revocation_list(const Serials& revoked);
 
 }  // namespace kestrel::cluster

@@ -20,4 +20,13 @@ bool has_clogged_link(std::uint16_t member_port);
 /// last for etcd's own 5 s after they have filled.
 bool limit_clogs(pid_t member, std::uint16_t member_port, Duration patience);
 
+/// How many of those connections have more to send than the network takes.
+std::size_t count_backlogs(std::uint16_t member_port);
+
+/// Four other members need under half as many.
+inline constexpr std::size_t kMostMemberLinks = 100;
+/// Ends all but so many of that child's connections on that port. Those that were sent most stay, since
+/// nobody is sent more than a handshake without a certificate.
+void thin_crowd(pid_t member, std::uint16_t member_port);
+
 }  // namespace kestrel::cluster

@@ -26,11 +26,15 @@ struct ClusterSettings {
   std::string listen_host;                     ///< Empty listens on this server's own host.
   std::filesystem::path folder;                ///< For the log alone.
   std::filesystem::path discard_folder;        ///< For what a restore discards.
-  std::filesystem::path staging_file;          ///< For the checkpoint that a restore sends.
-  std::filesystem::path list_file;  ///< For later lists of servers. Without it, the list never changes.
+  std::filesystem::path heard_file;    ///< Goes with the discards, since it says what terminals follow.
+  std::filesystem::path staging_file;  ///< For the checkpoint that a restore sends.
+  std::filesystem::path list_file;     ///< For later lists of servers. Without it, the list never changes.
   /// Is told each later list that has this server.
   std::function<void(const config::ServerList&)> list_changed = [](const config::ServerList& /*list*/) {};
   PeerCertificates certificates;
+  bool keeps_certificate = false;  ///< Otherwise it makes one at each start, and none can be revoked.
+  /// The certificates of servers that have left. Any thread may call it.
+  std::function<Serials()> revoked = [] { return Serials(); };
   /// The servers whose certificates count. Any thread may call it.
   std::function<config::ServerList()> callers = [] { return config::ServerList(); };
   /// What the server has heard on the air. A log without this has no terminals, and keeps its lineage through

@@ -52,6 +52,7 @@ void keep_discards(const ClusterSettings& settings, const LogFolder& folder, con
   for (const fs::path& member : members) keep_member(member, kept / "log" / member.filename());
   for (const StoredCheckpoint& each : checkpoints)
     keep_file(each.path, kept / "checkpoints" / each.path.filename());
+  if (exists(settings.heard_file)) keep_file(settings.heard_file, kept / settings.heard_file.filename());
   sync_tree(kept);
   spdlog::warn("log: this disk holds a history that the feed does not go on from. It is kept in {}",
                kept.string());

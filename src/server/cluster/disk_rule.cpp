@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "server/etcd_log/replicated_log.h"
+
 namespace kestrel::cluster {
 
 namespace {
@@ -26,7 +28,11 @@ bool leads(const Heard& status) { return can_write(status) && !status->follows; 
 bool is_clogged(const Heard& status) { return status && status->clogged; }
 bool holds_on(const Heard& status) { return status && status->holds_on; }
 bool is_cramped(const Heard& status) { return status && status->room < kRoomToStart; }
-bool is_slow(const Heard& status) { return status && status->disk == Disk::kSlow; }
+bool is_slow(const Heard& status) { return status && (status->disk == Disk::kSlow || status->slow_link); }
+/// It keeps its connection full for as long as it is left to.
+bool is_copying_slowly(const Heard& status) {
+  return status && status->slow_link && status->phase == Phase::kStarting;
+}
 bool is_unwritable(const Heard& status) {
   return status && (status->disk == Disk::kUnwritable || !status->list_stored);
 }
@@ -40,13 +46,15 @@ ServerSet those(const MemberStatuses& statuses, Test test) {
   return servers;
 }
 
-/// A slow disk goes last, since it would keep the one seat for a learner, and then be needed for each commit.
+/// A slow disk or link goes last, since it would keep the one seat for a learner, and then be needed for each
+/// commit.
 std::optional<std::size_t> goes_before(const MemberStatuses& statuses, std::size_t self) {
   const auto turn_of = [&](std::size_t server) { return std::pair(is_slow(statuses[server]), server); };
   for (std::size_t server = 0; server < statuses.size(); ++server) {
     const Heard& other = statuses[server];
     if (!keeps_promises(other) || is_cramped(other) || other->phase == Phase::kVoting) continue;
-    if (turn_of(server) < turn_of(self) || other->phase == Phase::kStarting) return server;
+    if (turn_of(server) < turn_of(self) || (other->phase == Phase::kStarting && !other->slow_link))
+      return server;
   }
   return std::nullopt;
 }
@@ -75,16 +83,25 @@ ServerSet lost_logs(const MemberStatuses& statuses, const LogPosition& best) {
   });
 }
 
+/// For a best log that is only a permit: the servers that have it.
+ServerSet holders_of_permit(const MemberStatuses& statuses, const LogPosition& best) {
+  return those(statuses, [&](const Heard& each) { return holds_permit(each, best.lineage); });
+}
+
 /// For a best log that is only a permit: the servers that may have begun its log and lost it. They would be a
-/// majority, of whom one had the same permit, and none could still show that it has never voted there.
+/// majority, of whom one had the same permit, and none could still show that it has never voted there. Any
+/// server may have been lent the permit, once one that holds it has promised.
 ServerSet may_have_spent_permit(const MemberStatuses& statuses, const MemberStatus& best) {
   const Lineage lineage = best.position->lineage;
   const ServerSet unproven = those(statuses, [&](const Heard& each) {
     return !each ||
            (each->promise.founding != lineage && (!each->position || each->position->lineage != lineage));
   });
-  const bool enough =
-      unproven.count() >= majority_of(statuses.size()) && (unproven & best.traces.permitted).any();
+  const ServerSet lenders = those(statuses, [&](const Heard& each) {
+    return holds_permit(each, lineage) && each->promise.founding == lineage;
+  });
+  const bool enough = unproven.count() >= majority_of(statuses.size()) &&
+                      (lenders.any() || (unproven & best.traces.permitted).any());
   return enough ? unproven : ServerSet();
 }
 
@@ -156,6 +173,15 @@ ServerSet other_histories(const MemberStatuses& statuses, Lineage origin) {
   });
 }
 
+/// One history never uses a generation twice, so those come from another start from the same copies.
+ServerSet namesakes_of(const MemberStatuses& statuses, const LogPosition& best) {
+  return those(statuses, [&](const Heard& each) {
+    if (!each || !each->position || each->position->lineage != best.lineage) return false;
+    const LogPosition& own = *each->position;
+    return etcd_log::are_other_names(own.name, best.name) && own.generation == best.generation;
+  });
+}
+
 Decision choose_a_history(std::string_view one, std::string_view other) {
   return {
       Action::kWait,
@@ -207,6 +233,14 @@ bool can_spare_the_silent(const MemberStatuses& statuses, const MemberStatus& be
   const std::size_t lost = lost_logs(statuses, *best.position).count();
   return (all_answer(best.voters, statuses) && has_current_voter(statuses, best) && lost <= 1) ||
          (all_but_one_of_many_answer(best.voters, statuses) && lost == 0);
+}
+
+/// One of three servers that was in every quorum, and has run ever since, was also asked for any later seed.
+bool holds_every_commit(const MemberStatuses& statuses, std::size_t server) {
+  const MemberStatus& own = *statuses[server];
+  return statuses.size() == config::kFewestServers && own.unbroken && !own.voters.pending &&
+         own.voters.unlisted == 0 && last_promised(statuses) <= own.position->generation &&
+         !were_a_quorum(~ServerSet().set(server), own.voters);
 }
 
 }  // namespace
@@ -323,7 +357,8 @@ Decision DiskRule::decide_joining(const MemberStatuses& statuses, Instant now) {
     if (other_histories(statuses, statuses[sponsor]->lineage)[self_])
       return choose_a_history(names_[self_], names_of(those(statuses, can_write), " and "));
   }
-  if (const ServerSet clogged = those(statuses, is_clogged); clogged.any()) {
+  if (const ServerSet clogged = those(statuses, is_clogged);
+      clogged.any() && those(statuses, is_copying_slowly).none()) {
     if (endure(Trouble::kClogged, now) < kClogPatience) {
       return {Action::kWait, fmt::format("waiting for {} to drop a dead connection", names_of(clogged))};
     }
@@ -346,7 +381,8 @@ std::optional<Decision> DiskRule::wait_for_missing_logs(const MemberStatuses& st
   const LogPosition& position = *statuses[best]->position;
   const ServerSet lost = position.generation == 0 ? may_have_spent_permit(statuses, *statuses[best])
                                                   : lost_logs(statuses, position);
-  if (may_have_held_more(lost, statuses[best]->voters, statuses.size())) {
+  if (may_have_held_more(lost, statuses[best]->voters, statuses.size()) &&
+      !holds_every_commit(statuses, best)) {
     if (statuses[best]->voters.unlisted > 0) {
       return Decision{
           Action::kWait,
@@ -379,6 +415,8 @@ Decision DiskRule::decide_seeding(const MemberStatuses& statuses) const {
       those(statuses, [&](const Heard& each) { return each && each->lineage == position.lineage; });
   if (const ServerSet others = other_histories(statuses, position.lineage); others.any())
     return choose_a_history(names_of(holders, " and "), names_of(others, " and "));
+  if (const ServerSet others = namesakes_of(statuses, position); others.any())
+    return choose_a_history(names_of(holders & ~others, " and "), names_of(others, " and "));
   if (const ServerSet begun = those(statuses, has_damaged_log) & holders;
       begun.any() && position.generation == 0) {
     return {Action::kWait, fmt::format("the only log that has begun is damaged: run `kestrel recover` on {}",
@@ -399,6 +437,10 @@ Decision DiskRule::decide_seeding(const MemberStatuses& statuses) const {
                         "bring back the disk that holds it, or run `kestrel recover` on {}",
                         names_of(later, " and "), names_[*best])};
   }
+  // Its holder's promise is the only trace that a permit was lent.
+  if (const ServerSet lenders = holders_of_permit(statuses, position);
+      position.generation == 0 && (lenders & those(statuses, keeps_promises)).none())
+    return wait_for(lenders, "get a disk that takes writes");
   if (const std::size_t seeder = seeder_of(statuses, *best); seeder != self_)
     return wait_for(ServerSet().set(seeder), "start from the best log");
 

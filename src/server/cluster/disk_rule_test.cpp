@@ -73,10 +73,54 @@ TEST(DiskRule, APermitFromWhichAnotherServerSeededDoesNotHideADoubleLoss) {
   MemberStatus holder = permitted(7);
   holder.traces.permitted = 0b001;
   holder.promise = {1, 7};
-  expect_failure("starting generation 2", [&] {
-    const Decision decision = at_once({holder, emptied(), emptied()});
-    EXPECT_EQ(decision.action, kWait) << decision.reason;
-  });
+  EXPECT_THAT(at_once({holder, emptied(), emptied()}).reason, HasSubstr("b and c have lost their logs"));
+  MemberStatus founder = emptied();
+  founder.promise = holder.promise;
+  EXPECT_EQ(at_once({holder, founder, emptied()}).action, kSeed) << "no majority has voted";
+}
+
+TEST(DiskRule, TwoStartsFromTheSameCopiesAreTwoHistories) {
+  const auto named = [](LineageName name) {
+    MemberStatus status = holding(4, 2, 3);
+    status.position->name = name;
+    return status;
+  };
+  EXPECT_EQ(at_once({named(11), named(11), named(0)}).action, kSeed);
+  EXPECT_THAT(at_once({named(11), named(11), named(12)}).reason,
+              HasSubstr("two histories: a and b against c"));
+}
+
+TEST(DiskRule, AServerWithASlowLinkJoinsLast) {
+  MemberStatus leader = writing();
+  EXPECT_EQ(at_once({MemberStatus{.slow_link = true}, stopped(), leader}).action, kWait);
+  leader.clogged = true;
+  EXPECT_EQ(
+      at_once({MemberStatus{.phase = Phase::kStarting, .slow_link = true}, stopped(), leader}, 1).action,
+      kJoin);
+}
+
+TEST(DiskRule, APermitIsNotLentByADiskThatCouldNotNoteIt) {
+  MemberStatus holder = permitted(7);
+  holder.disk = Disk::kUnwritable;
+  EXPECT_THAT(at_once({holder, emptied(), emptied()}, 1).reason, HasSubstr("a to get a disk"));
+  EXPECT_EQ(at_once({holder, permitted(7), emptied()}, 1).action, kSeed);
+}
+
+TEST(DiskRule, OneOfTwoVotersThatHasRunWithoutABreakNeedsNoOtherLog) {
+  const auto beside_two_losses = [](const MemberStatus& survivor) {
+    return at_once({survivor, emptied(), emptied()}).action;
+  };
+  const auto unbroken = [](MemberStatus status, Generation promised = 1) {
+    status.unbroken = true;
+    status.promise.generation = promised;
+    return status;
+  };
+  EXPECT_EQ(beside_two_losses(unbroken(among(0b011))), kSeed);
+  EXPECT_EQ(beside_two_losses(among(0b011)), kWait) << "it may be an old copy";
+  EXPECT_EQ(beside_two_losses(unbroken(among(0b111))), kWait);
+  EXPECT_EQ(beside_two_losses(unbroken(among(0b110))), kWait);
+  EXPECT_EQ(beside_two_losses(unbroken(among(0b011, 0b001))), kWait);
+  EXPECT_EQ(beside_two_losses(unbroken(among(0b011), 2)), kWait) << "the others may have begun that one";
 }
 
 TEST(DiskRule, ASurvivorIsSureOfEveryUpdateOnlyIfTheOtherSiteWasNoQuorum) {

@@ -12,6 +12,7 @@
 #include <fstream>
 #include <sstream>
 
+#include "base/config/address.h"
 #include "base/os/file.h"
 #include "base/os/udp_address.h"
 #include "base/record/text.h"
@@ -22,6 +23,7 @@ namespace kestrel::cluster {
 namespace {
 
 constexpr off_t kMostOutputBytes = 8'000'000;
+constexpr std::string_view kRevokedName = "revoked.pem";
 constexpr int kLockDescriptor = 3;
 constexpr std::uint32_t kOldestMinor = 4;
 constexpr std::uint32_t kNewestMinor = 5;
@@ -44,7 +46,7 @@ std::vector<std::string> command_line(const ClusterSettings& settings, const Etc
       "--enable-grpc-gateway=false",
       "--listen-peer-urls=https://" + listen_address(settings, self.etcd_peer_port),
       "--peer-client-cert-auth", "--peer-trusted-ca-file=authority.pem", "--peer-cert-file=own.pem",
-      "--peer-key-file=own.pem",
+      "--peer-key-file=own.pem", fmt::format("--peer-crl-file={}", kRevokedName),
       // The authority is the feed's own. A peer may call from an address that it does not listen on.
       "--experimental-peer-skip-client-san-verification", "--initial-advertise-peer-urls=" + launch.own_urls,
       "--initial-cluster=" + launch.members,
@@ -132,7 +134,14 @@ EtcdProcess::EtcdProcess(const ClusterSettings& settings, const LogFolder& home,
       output_(open((home.path() / "etcd.log").c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600),
               "cannot open etcd.log in " + home.path().string()) {
   write_certificates(launch.folder, settings.certificates);
+  refuse(settings.revoked());
   id_ = spawn(command_, folder_, output_, lock_);
+}
+
+void EtcdProcess::refuse(const Serials& revoked) {
+  // etcd reads the file at each handshake.
+  os::write_file(folder_ / kRevokedName, as_bytes(make_revocation_list(revoked)), os::kPrivateFile);
+  refused_ = revoked;
 }
 
 bool EtcdProcess::has_taken_snapshot() const {
@@ -143,6 +152,16 @@ bool EtcdProcess::has_taken_snapshot() const {
     noted = noted || file.path().extension() == ".snap";
   }
   return noted;
+}
+
+EtcdProcess::Copy EtcdProcess::copy() const {
+  Copy copy;
+  std::error_code gone;
+  for (const auto& file : std::filesystem::directory_iterator(folder_ / "member" / "snap", gone)) {
+    if (const std::uintmax_t bytes = file.file_size(gone); !gone) copy.bytes += bytes;
+    copy.receives_snapshot = copy.receives_snapshot || file.path().filename().string().starts_with("tmp");
+  }
+  return copy;
 }
 
 void EtcdProcess::restart() {
@@ -190,6 +209,29 @@ EtcdProgram find_etcd() {
                   "put one of these first on the PATH",
                   program.path.string(), in_quotes(heading), kOldestMinor, kNewestMinor,
                   kOldestPatches.front(), kOldestPatches.back()));
+}
+
+void require_reachable_name(const ClusterSettings& settings) {
+  const auto address_of = [](const std::string& host) -> std::string {
+    try {
+      return os::UdpAddress::parse(host + ":1").host_text();
+    } catch (const InputError&) {
+      return "";
+    }
+  };
+  const std::string& host = settings.members[settings.self].host;
+  if (settings.listen_host != host || config::is_loopback(host)) return;
+  const std::string own = address_of(host);
+  const auto is_elsewhere = [&](const config::ServerAddress& other) {
+    const std::string address = address_of(other.host);
+    return !address.empty() && !config::is_loopback(address);
+  };
+  if (!config::is_loopback(own) || std::ranges::none_of(settings.members, is_elsewhere)) return;
+  throw InputError(
+      fmt::format("this machine resolves {} to the loopback address {}, where no other server could reach "
+                  "it. Give that name "
+                  "its real address in /etc/hosts, or set listen_host = \"0.0.0.0\"",
+                  host, own));
 }
 
 std::string peer_url(const ClusterSettings& settings, std::size_t server) {

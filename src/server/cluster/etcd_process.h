@@ -37,8 +37,16 @@ class EtcdProcess {
   [[nodiscard]] pid_t id() const { return id_; }
   /// Whether it has been sent a snapshot, and has put that in the place of its database.
   [[nodiscard]] bool has_taken_snapshot() const;
+  struct Copy {
+    std::uintmax_t bytes = 0;  ///< Of its database, and of any snapshot so far.
+    bool receives_snapshot = false;
+  };
+  [[nodiscard]] Copy copy() const;
   /// Kills it and starts it again in its folder. Only for a learner, since a voter's disk is never trusted.
   void restart();
+  /// Has it take no new connection with those certificates. Throws std::system_error.
+  void refuse(const Serials& revoked);
+  [[nodiscard]] const Serials& refused() const { return refused_; }
 
  private:
   void end();
@@ -48,11 +56,14 @@ class EtcdProcess {
   const os::Descriptor& lock_;
   os::Descriptor output_;
   pid_t id_ = 0;
+  Serials refused_;
 };
 
 /// Searches PATH, and asks for the version, which may change while a server runs. Throws InputError unless it
 /// is one whose files we can read.
 EtcdProgram find_etcd();
+/// Throws InputError if this server would listen on loopback, by its name, while others are elsewhere.
+void require_reachable_name(const ClusterSettings& settings);
 std::string peer_url(const ClusterSettings& settings, std::size_t server);
 /// A joining etcd compares the members' lists of URLs with each other. For two lists of one length it
 /// resolves the names, and waits 30 s for one that is gone. So a new member gets a number of URLs that none

@@ -18,9 +18,17 @@ bool is_open_call(const grpc::AuthMetadataProcessor::InputMetadata& metadata) {
 
 }  // namespace
 
+std::string serial_of_caller(const grpc::AuthContext& caller) {
+  const auto texts = caller.FindPropertyValues(GRPC_X509_PEM_CERT_PROPERTY_NAME);
+  return texts.empty() ? "" : serial_of({texts.front().begin(), texts.front().end()});
+}
+
 grpc::Status ListedCallers::Process(const InputMetadata& metadata, grpc::AuthContext* context,
                                     OutputMetadata* /*consumed*/, OutputMetadata* /*response*/) {
   if (is_open_call(metadata)) return grpc::Status::OK;
+  if (const Serials revoked = revoked_(); !revoked.empty() && revoked.contains(serial_of_caller(*context)))
+    return {grpc::UNAUTHENTICATED,
+            "this bundle's certificate is that of a server which the feed no longer has"};
   const config::ServerList list = list_();
   if (list.revision == 0) return grpc::Status::OK;
   std::vector<std::string> hosts(list.servers.size());

@@ -5,14 +5,17 @@
 
 #include <functional>
 
-#include "base/config/server_list.h"
+#include "server/cluster/cluster_settings.h"
 
 namespace kestrel::cluster {
 
+/// Of the certificate that the caller has shown.
+std::string serial_of_caller(const grpc::AuthContext& caller);
+
 class ListedCallers final : public grpc::AuthMetadataProcessor {
  public:
-  /// `list` gives the latest list of servers, on any thread.
-  explicit ListedCallers(std::function<config::ServerList()> list) : list_(std::move(list)) {}
+  explicit ListedCallers(const ClusterSettings& settings)
+      : list_(settings.callers), revoked_(settings.revoked) {}
 
   [[nodiscard]] bool IsBlocking() const override { return false; }
   grpc::Status Process(const InputMetadata& metadata, grpc::AuthContext* context, OutputMetadata* consumed,
@@ -20,6 +23,7 @@ class ListedCallers final : public grpc::AuthMetadataProcessor {
 
  private:
   std::function<config::ServerList()> list_;
+  std::function<Serials()> revoked_;
 };
 
 }  // namespace kestrel::cluster

@@ -32,11 +32,14 @@ config::ServerList read_logged_servers(etcd_log::EtcdClient& member) {
 }
 
 bool commit_servers(etcd_log::EtcdClient& member, const config::ServerList& next, Duration timeout,
-                    const std::vector<std::string>& unstarted) {
+                    const config::ServerList& present) {
   const config::ServerList last = read_logged_servers(member);
   if (last.revision + 1 != next.revision) return last == next;
   etcd_log::EtcdTransaction change = writing_of(next);
-  for (const std::string& server : unstarted) put_off(change, server);
+  for (const config::ServerAddress& server : next.servers) {
+    if (!present.holds(server)) put_off(change, server.name);
+    if (!present.place_of(server.name)) put_unstarted(change, server.name);
+  }
   if (last.revision == 0) {
     change.require_absent(kServersKey);
   } else {

@@ -22,6 +22,9 @@ constexpr Duration kSponsorPatience = std::chrono::seconds(1);
 constexpr Duration kPromotionPatience = std::chrono::seconds(15);
 constexpr Duration kLearnerPatience = std::chrono::seconds(5);
 constexpr Duration kAnnouncementPatience = std::chrono::milliseconds(300);
+/// A link is slow if it has held a copy up for this long, below that rate.
+constexpr Duration kLinkPatience = std::chrono::seconds(5);
+constexpr double kSlowBytesPerSecond = 1e6;
 constexpr Duration kRestAfterFailedSeed = std::chrono::seconds(10);
 
 void require(bool done, std::string_view failure) {
@@ -115,10 +118,14 @@ std::unique_ptr<RunningMember> MemberStarter::seed(const MemberStatuses& statuse
                                                    const Promise& promise) {
   const EtcdProgram program = find_etcd();
   // If all are still in the stops that they reported, there was an instant at which no member ran.
-  for (std::size_t server = 0; server < statuses.size(); ++server) {
-    if (!statuses[server] || statuses[server]->excused) continue;
-    require(links_.obtain_promise(server, *statuses[server], promise),
-            settings_.members[server].name + " did not agree to a new generation");
+  // Those with the permit go last, so a seed that is cut short never looks as if the others had lost its log.
+  for (const bool with_permit : {false, true}) {
+    for (std::size_t server = 0; server < statuses.size(); ++server) {
+      const std::optional<MemberStatus>& status = statuses[server];
+      if (!status || status->excused || holds_permit(status, promise.founding) != with_permit) continue;
+      require(links_.obtain_promise(server, *status, promise),
+              settings_.members[server].name + " did not agree to a new generation");
+    }
   }
   require(status_.begin_seeding(promise.generation), "another server is starting a later generation");
   std::optional<StoredLog> log =
@@ -245,7 +252,11 @@ void MemberStarter::remove_dead_members(std::size_t sponsor) {
 bool MemberStarter::is_abandoned(const etcd::Member& learner, std::size_t sponsor) {
   bool heard = false;
   for (std::size_t server = 0; server < settings_.members.size(); ++server) {
-    heard = heard || (belongs_to(learner, settings_, server) && links_.hears(sponsor, server));
+    if (!belongs_to(learner, settings_, server)) continue;
+    const std::optional<MemberStatus> owner = links_.ask_through(sponsor, server);
+    // If every link is slow, each learner loses its seat only once.
+    if (owner && owner->slow_link && !status_.get().slow_link) return true;
+    heard = heard || owner;
   }
   if (std::exchange(silent_learner_, learner.id()) != learner.id() || heard) silent_since_ = os::local_now();
   return os::local_now() - silent_since_ >= kLearnerPatience;
@@ -261,11 +272,20 @@ std::string MemberStarter::list_for_launch(const etcd::MemberAddResponse& added)
   return fmt::format("{}", fmt::join(items, ","));
 }
 
+void MemberStarter::judge_link(const RunningMember& learner, std::size_t sponsor, Duration copying_for) {
+  if (copying_for < kLinkPatience || status_.get().slow_link) return;
+  const EtcdProcess::Copy copy = learner.process.copy();
+  if (static_cast<double>(copy.bytes) >= kSlowBytesPerSecond * seconds(copying_for)) return;
+  if (copy.receives_snapshot || links_.ask(sponsor, kAskTimeout, true).value_or(MemberStatus()).clogged)
+    status_.note_slow_link();
+}
+
 void MemberStarter::await(RunningMember& member, std::string_view goal, std::optional<std::size_t> sponsor,
                           const std::function<bool(const etcd::StatusResponse&)>& done, bool promoting) {
   const std::string failure = fmt::format("the new member did not {}: ", goal);
-  Instant progressed = os::local_now();
-  Instant sponsored = progressed;
+  const Instant began = os::local_now();
+  Instant progressed = began;
+  Instant sponsored = began;
   std::uint64_t applied = 0;
   for (;; os::sleep_until(os::local_now() + kPollInterval)) {
     status_.begin_step();
@@ -280,6 +300,7 @@ void MemberStarter::await(RunningMember& member, std::string_view goal, std::opt
     }
     if (sponsor && !restart_in_doubt_) restart_in_doubt_ = hasten_announcement(member);
     const std::optional<MemberStatus> heard = sponsor ? links_.ask(*sponsor) : std::nullopt;
+    if (heard && !promoting) judge_link(member, *sponsor, os::local_now() - began);
     if (!sponsor || (heard && heard->writes)) sponsored = os::local_now();
     require(os::local_now() - sponsored < patience_with(heard, promoting),
             failure + "its sponsor cannot write");

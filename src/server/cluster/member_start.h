@@ -48,6 +48,7 @@ class MemberStarter {
                                               Generation generation);
   void copy_log(RunningMember& member, StoredLog log, Generation generation);
   void await_sound_copy(RunningMember& member, std::size_t sponsor, std::uint64_t index);
+  void judge_link(const RunningMember& learner, std::size_t sponsor, Duration copying_for);
   void remove_dead_members(std::size_t sponsor);
   bool is_abandoned(const etcd::Member& learner, std::size_t sponsor);
   [[nodiscard]] std::string list_for_launch(const etcd::MemberAddResponse& added) const;

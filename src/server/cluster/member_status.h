@@ -27,6 +27,7 @@ struct LogPosition {
   Version head = 0;
   Lineage branch = 0;       ///< The lineage that this generation has on air.
   std::uint64_t bytes = 0;  ///< Of its keys and values.
+  LineageName name = 0;     ///< Of `branch`.
 
   /// Within a term the head rises with the index, so a log whose head is too low for its index loses.
   [[nodiscard]] auto rank() const { return std::tuple(lineage, generation, term, head, index); }
@@ -113,6 +114,8 @@ struct MemberStatus {
   config::ServerList logged_list;  ///< Once surveyed: the one in its log, which may not be committed.
   Version trimmed = 0;             ///< While it writes: its log has the entries after this one.
   bool stopping = false;           ///< It is about to stop, and could not join again beside a silent voter.
+  bool slow_link = false;          ///< Its link has held up a copy of the log, and it has not voted since.
+  std::vector<std::string> servers_off;      ///< While it writes: as its log has them.
   std::optional<std::size_t> heard_through;  ///< Not sent. The server that passed this on, across a cut link.
 };
 
@@ -122,6 +125,12 @@ using MemberStatuses = std::vector<std::optional<MemberStatus>>;
 /// Only `kestrel recover` on that server can tell how far such a log goes.
 inline bool has_damaged_log(const std::optional<MemberStatus>& status) {
   return status && status->phase == Phase::kSurveyed && status->damaged;
+}
+
+/// Whether all that it has of that history is the permit to begin it.
+inline bool holds_permit(const std::optional<MemberStatus>& status, Lineage origin) {
+  return status && status->position && status->position->lineage == origin &&
+         status->position->generation == 0;
 }
 
 /// etcd allocates a whole write-ahead file of 64 MB before it does anything.

@@ -17,6 +17,7 @@ MemberStatus OwnStatus::get() const {
   MemberStatus status = status_;
   status.promise = keeper_.get();
   status.disk = keeper_.disk();
+  status.slow_link = slow_link_;
   status.clock = os::wall_now();
   return status;
 }
@@ -128,6 +129,7 @@ void OwnStatus::voting(std::shared_ptr<etcd_log::EtcdClient> member, const etcd_
   status_.position.reset();
   status_.damaged = false;
   status_.holds_on = true;
+  slow_link_ = false;
   status_.etcd_minor = etcd_minor;
 }
 
@@ -148,6 +150,11 @@ void OwnStatus::failed_to_write(const Voters& voters) {
 void OwnStatus::hold_on(bool holds_on) {
   const std::scoped_lock lock(mutex_);
   status_.holds_on = holds_on;
+}
+
+void OwnStatus::note_servers_off(std::vector<std::string> names) {
+  const std::scoped_lock lock(mutex_);
+  status_.servers_off = std::move(names);
 }
 
 void OwnStatus::note_stopping() {

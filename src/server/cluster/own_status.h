@@ -52,6 +52,8 @@ class OwnStatus {
   void note_trimmed(Version trimmed);
   void failed_to_write(const Voters& voters);
   void hold_on(bool holds_on);
+  void note_servers_off(std::vector<std::string> names);
+  void note_slow_link() { slow_link_ = true; }
   void note_stopping();
   void note_damage(bool damaged);
   /// A learner could not use the copy that this member sent.
@@ -97,6 +99,7 @@ class OwnStatus {
   mutable std::mutex mutex_;
   MemberStatus status_;
   Generation voted_in_ = 0;  ///< By its last member. Zero once it has begun to start another.
+  std::atomic<bool> slow_link_ = false;
   std::atomic<bool> copy_doubted_ = false;
   std::atomic<bool> must_stand_down_ = false;
   std::atomic<bool> stood_down_ = false;

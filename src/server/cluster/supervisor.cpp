@@ -7,6 +7,7 @@
 
 #include "base/os/clock.h"
 #include "base/os/waits.h"
+#include "server/cluster/certificate_book.h"
 #include "server/cluster/clogged_links.h"
 #include "server/cluster/discards.h"
 #include "server/cluster/disk_rule.h"
@@ -36,6 +37,7 @@ constexpr Duration kSlowSync = etcd_log::kSlowCommit / 2;
 constexpr Duration kMeasureInterval = std::chrono::seconds(1);
 /// If every disk is slow, etcd's leadership goes round once in this time.
 constexpr Duration kYieldInterval = std::chrono::seconds(30);
+constexpr int kMostOffers = 4;
 
 bool was_passed_on(const std::optional<MemberStatus>& status) { return status && status->heard_through; }
 
@@ -49,8 +51,9 @@ bool is_sound_voter(const std::optional<MemberStatus>& status) {
 class Supervisor::Parts {
  public:
   explicit Parts(ClusterSettings settings)
-      : settings_(std::move(settings)),
+      : settings_(with_book(std::move(settings))),
         folder_(settings_.folder),
+        book_(settings_),
         keeper_(folder_),
         status_(folder_, keeper_),
         links_(settings_),
@@ -68,8 +71,14 @@ class Supervisor::Parts {
   [[nodiscard]] std::optional<RestoreOrder> ordered_restore() const { return staging_.ordered(); }
   OwnStatus& status() { return status_; }
   [[nodiscard]] bool is_displaced() const { return list_.is_displaced(); }
+  [[nodiscard]] Serials revoked() const { return book_.revoked(); }
 
  private:
+  ClusterSettings with_book(ClusterSettings settings) const {
+    settings.revoked = [this] { return revoked(); };
+    return settings;
+  }
+
   void run(const std::stop_token& stop) {
     const std::stop_callback end_start(stop, [this] { stopping_.request_stop(); });
     while (!stop.stop_requested() && !list_.is_displaced()) {
@@ -171,6 +180,7 @@ class Supervisor::Parts {
     if (!list_.follow(reads_log ? read_logged_servers(*member_->client) : status_.heard_list())) return false;
     rule_ = DiskRule(settings_.list().names(), settings_.self);
     roll_call_.forget();
+    book_.review();
     return true;
   }
 
@@ -249,8 +259,7 @@ class Supervisor::Parts {
     member_ = std::move(member);
     quorum_gone_ = false;
     // Its links to a silent voter must be gone by the time that is to be removed.
-    if (!limit_clogs(member_->process.id(), settings_.members[settings_.self].etcd_peer_port,
-                     SilentVoters::kPatience * 2 / 3))
+    if (!limit_clogs(member_->process.id(), member_port(), SilentVoters::kPatience * 2 / 3))
       spdlog::warn(
           "log: the system keeps this server from its member's sockets, so a silent server will keep its "
           "vote for longer");
@@ -265,6 +274,7 @@ class Supervisor::Parts {
   void check_member() {
     if (!member_->process.is_running()) throw std::runtime_error("the member has ended");
     if (slot_.holds_damage()) throw std::runtime_error("the member's database is damaged");
+    thin_crowd(member_->process.id(), member_port());
     const Instant began = os::local_now();
     if (!probe()) {
       roll_call_.forget();
@@ -274,7 +284,7 @@ class Supervisor::Parts {
       status_.note_trimmed(state->trimmed);
       log_.note_trimmed(state->trimmed);
     }
-    if (has_sites()) follow_servers_off();
+    if (has_sites() || settings_.revision > 0) follow_servers_off();
     scrub();
     const auto status = member_->client->status(kProbeTimeout);
     const bool leads = status && status->leader() == status->header().member_id();
@@ -282,6 +292,7 @@ class Supervisor::Parts {
     if (status) log_.note_bytes_in_use(status->bytes_in_use());
     log_.note_memory(member_->process.memory_bytes());
     if (!open_) open_if_replicated();
+    if (open_) follow_certificates();
     if (leads && open_) {
       roll_call_.take(*member_->client, began);
     } else {
@@ -294,6 +305,7 @@ class Supervisor::Parts {
   }
 
   [[nodiscard]] const std::string& own_name() const { return settings_.members[settings_.self].name; }
+  [[nodiscard]] std::uint16_t member_port() const { return settings_.members[settings_.self].etcd_peer_port; }
   [[nodiscard]] bool has_sites() const { return !settings_.members[settings_.self].site.empty(); }
 
   void follow_servers_off() {
@@ -303,7 +315,26 @@ class Supervisor::Parts {
       const bool stays = read_logged_servers(*member_->client).revision <= settings_.revision;
       if (stays) commit_return(*member_->client, own_name(), kProbeTimeout);
     }
-    log_.note_servers_off(std::move(off));
+    status_.note_servers_off(off);
+    log_.note_absences(std::move(off), read_unstarted_servers(*member_->client));
+  }
+
+  /// A former server's member votes until it is removed, and then needs a connection to hear of that.
+  void follow_certificates() {
+    if (os::local_now() < exchange_not_before_) return;
+    exchange_not_before_ = os::local_now() + kMeasureInterval;
+    book_.exchange(*member_->client, keeper_.disk() != Disk::kUnwritable);
+    const Serials revoked = book_.revoked();
+    if (revoked == member_->process.refused()) return;
+    const auto members = member_->client->members(kCallTimeout);
+    if (!members || find_stray(*members, settings_) != nullptr ||
+        std::exchange(to_refuse_, revoked) != revoked)
+      return;
+    try {
+      member_->process.refuse(revoked);
+    } catch (const std::system_error& error) {
+      spdlog::warn("log: {}", error.what());
+    }
   }
 
   Voters voters() {
@@ -338,7 +369,9 @@ class Supervisor::Parts {
       const Instant began = os::local_now();
       return client->probe(kProbeTimeout) ? std::optional(os::local_now() - began) : std::nullopt;
     });
+    int backlogged = 0;
     while (probing_.wait_for(kCalmInterval) != std::future_status::ready) {
+      if (count_backlogs(member_port()) >= 2 && ++backlogged >= 2) yield_for_slow_link();
       const MemberStatuses statuses = links_.ask_all();
       if (has_lost_quorum_for_good(voters(), statuses)) return false;
     }
@@ -373,6 +406,15 @@ class Supervisor::Parts {
     spdlog::warn("commits take {:.0f} ms: offering etcd's leadership to another member",
                  1000 * seconds(probes_.front()));
     hand_over_leadership();
+  }
+
+  /// A leader sends each entry to every member, so its slow link soon stops them all. It takes no writes
+  /// while it offers its place, which lets that link drain.
+  void yield_for_slow_link() {
+    if (!open_ || status_.get().follows || os::local_now() < unburden_not_before_) return;
+    unburden_not_before_ = os::local_now() + kYieldInterval;
+    spdlog::warn("this server's link cannot carry the log: offering etcd's leadership to another member");
+    for (int offer = 0; offer < kMostOffers && !hand_over_leadership();) ++offer;
   }
 
   /// The fault may as well be the learner's, and then the leadership must not go round all the time.
@@ -420,6 +462,7 @@ class Supervisor::Parts {
 
   ClusterSettings settings_;  ///< For this thread alone, since its list changes.
   LogFolder folder_;
+  CertificateBook book_;
   PromiseKeeper keeper_;
   OwnStatus status_;
   SupervisorLinks links_;
@@ -444,8 +487,11 @@ class Supervisor::Parts {
   std::future<std::optional<Duration>> probing_;
   Version next_scrubbed_ = 0;
   Instant scrub_not_before_;
+  Instant exchange_not_before_;
+  Serials to_refuse_;
   etcd_log::SlowSpell slow_spell_;
   Instant yield_not_before_;
+  Instant unburden_not_before_;
   Instant measure_not_before_;
   Instant heed_doubt_not_before_;
   std::jthread thread_;
@@ -453,6 +499,7 @@ class Supervisor::Parts {
 
 Supervisor::Supervisor(ClusterSettings settings) {
   find_etcd();
+  require_reachable_name(settings);
   parts_ = std::make_unique<Parts>(std::move(settings));
 }
 
@@ -471,6 +518,8 @@ void Supervisor::note_left() { parts_->status().left(); }
 bool Supervisor::has_heard_later_list() const {
   return parts_->status().heard_list().revision > parts_->status().get().list.revision;
 }
+
+Serials Supervisor::revoked() const { return parts_->revoked(); }
 
 bool Supervisor::is_displaced() const { return parts_->is_displaced(); }
 

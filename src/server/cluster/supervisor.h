@@ -36,6 +36,8 @@ class Supervisor {
   [[nodiscard]] bool is_displaced() const;
   /// Another server has told this one of a list of servers that is later than its own.
   [[nodiscard]] bool has_heard_later_list() const;
+  /// The certificates of the servers that have left.
+  [[nodiscard]] Serials revoked() const;
 
  private:
   class Parts;

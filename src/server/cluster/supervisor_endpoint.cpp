@@ -3,6 +3,7 @@
 #include "base/os/clock.h"
 #include "server/cluster/clogged_links.h"
 #include "server/cluster/etcd_process.h"
+#include "server/cluster/listed_callers.h"
 #include "server/cluster/logged_servers.h"
 #include "server/cluster/member_start.h"
 #include "server/cluster/servers_off.h"
@@ -22,6 +23,17 @@ constexpr Duration kRelayedAskTimeout = kAskTimeout / 2;
 constexpr int kMostThreads = 32;
 constexpr int kMostRequestBytes = kRestorePartBytes + 4096;
 
+/// Enough for it to end, and for a command with its bundle to see the change take effect.
+MemberStatus for_former_server(const MemberStatus& status) {
+  return {.phase = status.writes ? Phase::kVoting : Phase::kStarting,
+          .writes = status.writes,
+          .description = "no longer takes this bundle's certificate",
+          .follows = status.follows,
+          .list = status.list,
+          .list_stored = status.list_stored,
+          .servers_off = status.servers_off};
+}
+
 class Service final : public supervision::Supervision::Service {
  public:
   Service(const ClusterSettings& settings, OwnStatus& status, RestoreStaging& staging, ListKeeper& others)
@@ -31,8 +43,13 @@ class Service final : public supervision::Supervision::Service {
         staging_(staging),
         others_(others) {}
 
-  Status Ask(ServerContext* /*context*/, const Request* request, supervision::MemberStatus* reply) override {
+  Status Ask(ServerContext* context, const Request* request, supervision::MemberStatus* reply) override {
     return answer(*request, [&] {
+      if (const Serials revoked = settings_.revoked();
+          !revoked.empty() && revoked.contains(serial_of_caller(*context->auth_context()))) {
+        *reply = write_status(for_former_server(status_.get()));
+        return true;
+      }
       status_.hear_of(config::decode_server_list(request->list()));
       MemberStatus status = status_.get();
       status.clogged = request->about_links() && status.writes && has_clogged_link(self_.etcd_peer_port);
@@ -155,13 +172,8 @@ class Service final : public supervision::Supervision::Service {
 
   Status ChangeServers(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
     return forward(*request, [&](etcd_log::EtcdClient& member) {
-      const config::ServerList present = status_.get().list;
-      const config::ServerList next = config::decode_server_list(request->list());
-      std::vector<std::string> unstarted;
-      for (const config::ServerAddress& server : next.servers) {
-        if (!present.holds(server)) unstarted.push_back(server.name);
-      }
-      return commit_servers(member, next, kMembershipTimeout, unstarted);
+      return commit_servers(member, config::decode_server_list(request->list()), kMembershipTimeout,
+                            status_.get().list);
     });
   }
 

@@ -18,7 +18,8 @@ constexpr int kKeepAliveMilliseconds = 2000;
 constexpr Duration kReadLogTimeout = std::chrono::minutes(10);
 
 LogPosition read_position(const supervision::MemberStatus::Position& at) {
-  return {at.lineage(), at.generation(), at.term(), at.index(), at.head(), at.branch(), at.bytes()};
+  return {at.lineage(), at.generation(), at.term(),  at.index(),
+          at.head(),    at.branch(),     at.bytes(), at.name()};
 }
 
 std::optional<MemberStatus> read_status(const supervision::MemberStatus& message) {
@@ -52,6 +53,8 @@ std::optional<MemberStatus> read_status(const supervision::MemberStatus& message
   status.list_stored = message.list_stored();
   status.trimmed = message.trimmed();
   status.stopping = message.stopping();
+  status.servers_off = {message.servers_off().begin(), message.servers_off().end()};
+  status.slow_link = message.slow_link();
   status.branch = message.branch();
   status.unbroken = message.unbroken();
   status.reached = message.reached();
@@ -70,6 +73,7 @@ void write_position(const LogPosition& position, supervision::MemberStatus::Posi
   at.set_head(position.head);
   at.set_branch(position.branch);
   at.set_bytes(position.bytes);
+  at.set_name(position.name);
 }
 
 supervision::MemberStatus write_status(const MemberStatus& status) {
@@ -102,6 +106,8 @@ supervision::MemberStatus write_status(const MemberStatus& status) {
   message.set_list_stored(status.list_stored);
   message.set_trimmed(status.trimmed);
   message.set_stopping(status.stopping);
+  message.mutable_servers_off()->Assign(status.servers_off.begin(), status.servers_off.end());
+  message.set_slow_link(status.slow_link);
   message.set_branch(status.branch);
   message.set_unbroken(status.unbroken);
   message.set_reached(status.reached);
@@ -122,7 +128,7 @@ std::shared_ptr<grpc::ServerCredentials> server_credentials(const ClusterSetting
   options.pem_root_certs = authority;
   options.pem_key_cert_pairs.push_back({own.key, own.certificate});
   auto credentials = grpc::SslServerCredentials(options);
-  credentials->SetAuthMetadataProcessor(std::make_shared<ListedCallers>(settings.callers));
+  credentials->SetAuthMetadataProcessor(std::make_shared<ListedCallers>(settings));
   return credentials;
 }
 

@@ -52,6 +52,7 @@ class SupervisorLinks {
   /// The best log on that server's disk, without its members.
   std::optional<StoredLog> read_log(std::size_t server, const std::stop_token& stop);
   bool excuse(std::size_t server, std::size_t absent);
+  std::optional<MemberStatus> ask_through(std::size_t server, std::size_t absent);
   bool hears(std::size_t server, std::size_t absent) { return ask_through(server, absent).has_value(); }
 
   std::optional<Lineage> recall_lineage(std::size_t server);
@@ -76,7 +77,6 @@ class SupervisorLinks {
  private:
   void connect(const ClusterSettings& settings);
   [[nodiscard]] bool is_known_silent(std::size_t server);
-  std::optional<MemberStatus> ask_through(std::size_t server, std::size_t absent);
   void search_for(std::size_t server);
 
   using Stub = supervision::Supervision::Stub;

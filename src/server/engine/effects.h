@@ -22,6 +22,7 @@ struct LoadCheckpoint {
 /// checkpoint_fetched().
 struct FetchCheckpoint {
   std::vector<std::string> servers;
+  std::optional<etcd_log::LogHead> log;  ///< One that this disowns is passed over.
 };
 
 /// Answer with marker_written().

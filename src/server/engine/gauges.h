@@ -30,6 +30,7 @@ struct Gauges {
   bool slow_disk = false;
   Version log_trimmed = 0;
   std::vector<std::string> servers_off;
+  std::vector<std::string> unstarted_servers;
 
   /// Whether this disk lacks entries that follow its checkpoint.
   [[nodiscard]] bool has_hole() const { return checkpoint && checkpoint->version < log_trimmed; }

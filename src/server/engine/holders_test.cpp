@@ -20,6 +20,13 @@ TEST(SavingRule, NeedsAMajorityOfTheListedServers) {
   EXPECT_EQ(placed("AAAAA", {"d", "e"}).saved({{"a", 90}, {"b", 70}, {"c", 10}}), 10);
 }
 
+TEST(SavingRule, CountsAnAddedServerOnlyOnceItHasStarted) {
+  SavingRule rule = placed("AAAA");
+  rule.unstarted = {"d"};
+  EXPECT_EQ(rule.saved({{"a", 90}, {"b", 50}}), 50);
+  EXPECT_EQ(rule.saved({{"a", 90}, {"d", 50}}), 0);
+}
+
 TEST(SavingRule, NeedsASecondSiteUnlessEveryServerElsewhereIsOff) {
   const HeldVersions held{{"a", 90}, {"b", 90}, {"c", 80}, {"d", 10}, {"e", 20}};
   EXPECT_EQ(placed("AABBC").saved(held), 80);

@@ -17,7 +17,11 @@ Shortage shortage_at(const SavingRule& rule, const HeldVersions& held, Version v
     const auto found = held.find(server.name);
     return found != held.end() && found->second >= version;
   };
-  Shortage shortage{2 * std::ranges::count_if(rule.servers, holds) <= std::ssize(rule.servers)};
+  const auto counts = [&](const config::ServerAddress& server) {
+    return holds(server) || std::ranges::count(rule.unstarted, server.name) == 0;
+  };
+  Shortage shortage{2 * std::ranges::count_if(rule.servers, holds) <=
+                    std::ranges::count_if(rule.servers, counts)};
   const auto first = std::ranges::find_if(rule.servers, holds);
   for (const config::ServerAddress& server : rule.servers) {
     if (shortage.lacks_majority) {

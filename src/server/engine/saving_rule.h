@@ -15,7 +15,8 @@ using HeldVersions = std::map<std::string, Version, std::less<>>;
 /// It takes a majority of the listed servers, and two sites unless every server of the others is off.
 struct SavingRule {
   std::vector<config::ServerAddress> servers;
-  std::vector<std::string> off;  ///< By their own word or the operator's. Silence never shows that.
+  std::vector<std::string> off;        ///< By their own word or the operator's. Silence never shows that.
+  std::vector<std::string> unstarted;  ///< Added servers make a majority larger only once they have voted.
 
   /// The last version that enough servers hold, or zero.
   [[nodiscard]] Version saved(const HeldVersions& held) const;

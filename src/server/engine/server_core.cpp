@@ -52,6 +52,11 @@ Version heard_for_checkpoint(const sequencer::Entry& entry) {
   return std::ranges::min_element(entry.channels, {}, lag)->watermark.heard;
 }
 
+bool is_continued_by(const etcd_log::LogHead& log, const StateMachine& state) {
+  return state.loaded() && log.continues(state.lineage(), state.version()) &&
+         !log.disowns(state.lineage(), state.lineage_name());
+}
+
 }  // namespace
 
 ServerCore::ServerCore(SharedParts& node, Instant now)
@@ -103,7 +108,7 @@ Effects ServerCore::marker_written(const std::optional<etcd_log::LogHead>& head,
   marker_ = head;
   if (!head) {
     join_at_ = now + kRetryPause;
-  } else if (state_machine.loaded() && head->continues(state_machine.lineage(), state_machine.version())) {
+  } else if (is_continued_by(*head, state_machine)) {
     join(now);
   } else {
     effects_.errand = LoadCheckpoint{head};
@@ -153,12 +158,10 @@ void ServerCore::join(Instant now) {
 FetchCheckpoint ServerCore::sources(Instant now) const {
   const StateMachine& state_machine = node_.state_machine;
   const etcd_log::LogHead& head = marker_.value();
-  const bool continues =
-      state_machine.loaded() && head.continues(state_machine.lineage(), state_machine.version());
-  const Version least = continues ? state_machine.version() + 1 : 0;
+  const Version least = is_continued_by(head, state_machine) ? state_machine.version() + 1 : 0;
   std::vector<peers::Heartbeat> peers = node_.peers.live(now);
   std::ranges::sort(peers, std::greater(), &peers::Heartbeat::checkpoint);
-  FetchCheckpoint errand;
+  FetchCheckpoint errand{.log = head};
   for (peers::Heartbeat& peer : peers) {
     // A server that cannot join the log stays in an earlier lineage, and may hold the only checkpoint.
     if (peer.checkpoint >= least && head.continues(peer.lineage, peer.checkpoint.value_or(0)))

@@ -81,7 +81,8 @@ void SharedParts::release_receipts() {
 }
 
 void SharedParts::note_applied(const sequencer::Entry& entry, const Gauges& gauges) {
-  holders.applied_here(entry.lineage, entry.commit.version, {config.current_servers(), gauges.servers_off},
+  holders.applied_here(entry.lineage, entry.commit.version,
+                       {config.current_servers(), gauges.servers_off, gauges.unstarted_servers},
                        gauges.has_hole(), gauges.now);
   holders.written_by(entry.broadcaster);
   peers.wake_origins([&](std::uint64_t other) {

@@ -26,7 +26,7 @@ void StateMachine::install(checkpoint::Checkpoint checkpoint) {
 }
 
 void StateMachine::continue_as(const Descent& descent) {
-  state_->continue_as(descent.rank.lineage);
+  state_->continue_as(descent.rank.lineage, descent.name);
   transmitter_.with_multiplex([&](broadcast::Multiplex& multiplex) { multiplex.continue_as(descent); });
 }
 

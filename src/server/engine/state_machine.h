@@ -33,6 +33,7 @@ class StateMachine {
 
   [[nodiscard]] bool loaded() const { return state_ != nullptr; }
   [[nodiscard]] Lineage lineage() const { return state().lineage(); }
+  [[nodiscard]] LineageName lineage_name() const { return state_->lineage_name(); }
   [[nodiscard]] Version version() const { return store().version(); }
   [[nodiscard]] FeedTime time() const { return state().time(); }
   /// Whether it is still at the checkpoint from which its lineage begins.

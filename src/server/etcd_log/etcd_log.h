@@ -26,15 +26,20 @@ class EtcdLog final : public ReplicatedLog {
     const std::scoped_lock lock(off_mutex_);
     return servers_off_;
   }
+  [[nodiscard]] std::vector<std::string> unstarted_servers() const override {
+    const std::scoped_lock lock(off_mutex_);
+    return unstarted_servers_;
+  }
 
   void note_bytes_in_use(std::int64_t bytes) { quota_used_ = static_cast<double>(bytes) / kEtcdQuotaBytes; }
   void note_memory(std::uint64_t bytes) { memory_bytes_ = bytes; }
   void note_commit_time(Duration time) { commit_time_ = time; }
   void note_slow_disk(bool slow) { slow_disk_ = slow; }
   void note_trimmed(Version version) { trimmed_ = version; }
-  void note_servers_off(std::vector<std::string> names) {
+  void note_absences(std::vector<std::string> off, std::vector<std::string> unstarted) {
     const std::scoped_lock lock(off_mutex_);
-    servers_off_ = std::move(names);
+    servers_off_ = std::move(off);
+    unstarted_servers_ = std::move(unstarted);
   }
 
  private:
@@ -62,6 +67,7 @@ class EtcdLog final : public ReplicatedLog {
   std::atomic<Version> trimmed_ = 0;
   mutable std::mutex off_mutex_;
   std::vector<std::string> servers_off_;
+  std::vector<std::string> unstarted_servers_;
   LogFollower follower_;
   LogThinner thinner_;
 };

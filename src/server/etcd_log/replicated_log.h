@@ -16,6 +16,11 @@ namespace kestrel::etcd_log {
 /// An entry takes one write for each whole piece of this size.
 inline constexpr std::size_t kPieceBytes = std::size_t{256} * 1024;
 
+/// Zero may be any name.
+constexpr bool are_other_names(LineageName one, LineageName other) {
+  return one != 0 && other != 0 && one != other;
+}
+
 /// Who may append, and the last entry appended.
 struct LogHead {
   Epoch epoch = 0;
@@ -31,6 +36,12 @@ struct LogHead {
     return from == lineage || std::ranges::any_of(ancestors, [&](const Ancestor& each) {
              return each.lineage == from && at <= each.last;
            });
+  }
+  /// Whether this log knows that lineage's number by another name, so that its states are of another history.
+  [[nodiscard]] bool disowns(Lineage from, LineageName named) const {
+    if (from == lineage) return are_other_names(name, named);
+    const auto found = std::ranges::find(ancestors, from, &Ancestor::lineage);
+    return found != ancestors.end() && are_other_names(found->name, named);
   }
   /// Goes on as another lineage, which inherits every version so far.
   void branch(Lineage next, LineageName next_name) {
@@ -92,6 +103,8 @@ class ReplicatedLog {
   [[nodiscard]] virtual Version trimmed() const = 0;
   /// The servers that the log says are off, as last seen. Does not block.
   [[nodiscard]] virtual std::vector<std::string> servers_off() const = 0;
+  /// Likewise those that have been added, and have never voted.
+  [[nodiscard]] virtual std::vector<std::string> unstarted_servers() const = 0;
 };
 
 }  // namespace kestrel::etcd_log

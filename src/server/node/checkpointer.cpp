@@ -36,12 +36,12 @@ Checkpointer::Checkpointer(const settings::ServerConfig& config, peers::FoldedLo
 bool Checkpointer::load(engine::StateMachine& state_machine, const engine::LoadCheckpoint& errand) {
   return std::ranges::any_of(
       checkpoint::list_checkpoints(config_.checkpoint_folder()), [&](const checkpoint::CheckpointFile& file) {
-        return errand.takes(file.lineage, file.version) && install(state_machine, file);
+        return errand.takes(file.lineage, file.version) && install(state_machine, file, errand.log);
       });
 }
 
 bool Checkpointer::fetch(engine::StateMachine& state_machine, std::span<const std::string> servers,
-                         const std::stop_token& stop) {
+                         const std::stop_token& stop, const std::optional<etcd_log::LogHead>& log) {
   for (const std::string& name : servers) {
     if (writing_.valid()) writing_.get();
     try {
@@ -50,7 +50,8 @@ bool Checkpointer::fetch(engine::StateMachine& state_machine, std::span<const st
       const auto server = config::find_server(config_.current_servers(), name);
       if (!server) continue;
       peers::PeerClient client(config_, *server);
-      if (install(state_machine, client.fetch_checkpoint(config_.checkpoint_folder(), stop))) return true;
+      if (install(state_machine, client.fetch_checkpoint(config_.checkpoint_folder(), stop), log))
+        return true;
     } catch (const std::runtime_error& error) {
       warnings_.warn(std::string("cannot fetch a checkpoint: ") + error.what());
     }
@@ -58,7 +59,8 @@ bool Checkpointer::fetch(engine::StateMachine& state_machine, std::span<const st
   return false;
 }
 
-bool Checkpointer::install(engine::StateMachine& state_machine, const checkpoint::CheckpointFile& file) {
+bool Checkpointer::install(engine::StateMachine& state_machine, const checkpoint::CheckpointFile& file,
+                           const std::optional<etcd_log::LogHead>& log) {
   if (writing_.valid()) writing_.get();
   state_machine.clear();  // Two stores at once would double the memory.
   try {
@@ -67,6 +69,8 @@ bool Checkpointer::install(engine::StateMachine& state_machine, const checkpoint
     if (checkpoint.lineage != file.lineage || checkpoint.store.version() != file.version) {
       throw FormatError("its name does not match its contents");
     }
+    if (log && log->disowns(checkpoint.lineage, checkpoint.name))
+      throw FormatError("it is of another history that has the same lineage");
     state_machine.install(std::move(checkpoint));
   } catch (const std::runtime_error& error) {
     warnings_.warn("cannot use " + file.path.string() + ": " + error.what());

@@ -21,7 +21,7 @@ class Checkpointer {
   bool load(engine::StateMachine& state_machine, const engine::LoadCheckpoint& errand);
   /// Installs a copy of the newest that the first of `servers` to give one holds.
   bool fetch(engine::StateMachine& state_machine, std::span<const std::string> servers,
-             const std::stop_token& stop);
+             const std::stop_token& stop, const std::optional<etcd_log::LogHead>& log = {});
   /// Returns at once, unless the one before is still being written.
   void start_writing(checkpoint::Snapshot snapshot);
 
@@ -35,7 +35,8 @@ class Checkpointer {
   void describe(engine::Gauges& gauges) const;
 
  private:
-  bool install(engine::StateMachine& state_machine, const checkpoint::CheckpointFile& file);
+  bool install(engine::StateMachine& state_machine, const checkpoint::CheckpointFile& file,
+               const std::optional<etcd_log::LogHead>& log);
   void write(checkpoint::Snapshot snapshot);
   /// Makes room for one more. Those of a later lineage than both `current` and the held one stay too.
   void keep_only_held(Lineage current = 0) const;

@@ -46,5 +46,25 @@ TEST(Checkpointer, AFetchLeavesNoSpareCopies) {
   EXPECT_EQ(checkpoint::list_checkpoints(config.checkpoint_folder()).size(), 1);
 }
 
+TEST(Checkpointer, PassesOverAnotherHistoryWithTheSameLineage) {
+  const os::ScratchFolder folder;
+  settings::ServerConfig config;
+  config.data_folder = folder.path();
+  peers::FoldedLog warnings;
+  Checkpointer checkpointer(config, warnings, nullptr);
+  uplink::Transmitter transmitter(config.feed, {}, nullptr, os::local_now);
+  engine::StateMachine state_machine(transmitter, nullptr);
+  const checkpoint::Checkpoint state{.lineage = 7, .store = store_testing::loaded_store(10), .name = 11};
+  const Version version = state.store.version();
+  checkpoint::write_checkpoint(checkpoint::checkpoint_path(config.checkpoint_folder(), 7, version), state);
+  etcd_log::LogHead log{.version = version, .lineage = 7, .name = 12};
+  EXPECT_FALSE(checkpointer.load(state_machine, {log}));
+  log.branch(8, 13);
+  EXPECT_FALSE(checkpointer.load(state_machine, {log}));
+  EXPECT_THAT(warnings.counts(), testing::ElementsAre(testing::Key(testing::HasSubstr("another history"))));
+  EXPECT_FALSE(log.disowns(7, 12));
+  EXPECT_FALSE(log.disowns(7, 0)) << "earlier releases wrote no name";
+}
+
 }  // namespace
 }  // namespace kestrel::node

@@ -69,7 +69,7 @@ engine::Effects Engine::perform(const engine::LoadCheckpoint& errand) {
 }
 
 engine::Effects Engine::perform(const engine::FetchCheckpoint& errand) {
-  const bool fetched = node_.checkpoints.fetch(node_.state_machine, errand.servers, stop_);
+  const bool fetched = node_.checkpoints.fetch(node_.state_machine, errand.servers, stop_, errand.log);
   return core_.checkpoint_fetched(fetched, os::local_now());
 }
 

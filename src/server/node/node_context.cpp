@@ -90,7 +90,8 @@ engine::Gauges NodeContext::gauges() const {
                         .log_memory_bytes = log.memory_bytes(),
                         .slow_disk = log.has_slow_disk(),
                         .log_trimmed = log.trimmed(),
-                        .servers_off = log.servers_off()};
+                        .servers_off = log.servers_off(),
+                        .unstarted_servers = log.unstarted_servers()};
   checkpoints.describe(gauges);
   const auto [now, wall, wall_error] = os::read_wall_clock();
   gauges.now = now;

@@ -47,7 +47,8 @@ cluster::ClusterSettings supervisor_settings(const settings::ServerConfig& confi
   };
   if (!config.only_site_left) settings.list_file = config.server_list_file();
   settings.list_changed = [&config](const config::ServerList& list) { config.directory->set(list); };
-  settings.discard_folder = config.data_folder / "discarded";
+  settings.discard_folder = uplink::discard_folder(config);
+  settings.heard_file = uplink::highest_air_file(config);
   settings.staging_file = checkpoint::staged_path(config.checkpoint_folder());
   settings.checkpoints = [&config] {
     std::vector<cluster::StoredCheckpoint> files;
@@ -85,18 +86,30 @@ struct Server::Parts {
     return node;
   }
 
+  peers::PeerServer::Handlers peer_handlers() {
+    peers::PeerServer::Handlers handlers = peer_handlers_of(
+        node, [this] { return status::to_text(report()); }, [this] { return recall(config); });
+    handlers.revoked = [this] { return supervisor.revoked(); };
+    return handlers;
+  }
+
   status::Report report() {
     status::Report own = own_report(node, supervisor.describe(), resp_server.counters());
     own["latent_faults"] = latent_faults.list();
     const std::scoped_lock lock(air_mutex);
     own["shared_settings"] = settings::shared_settings_of(config, air_settings);
+    own["planned_settings"] = planned_settings;
     return own;
   }
 
-  /// One that is cut off, or whose member has stopped, only holds writes and then refuses them.
+  /// One that is cut off, if only from the broadcaster, or whose member has stopped, only holds writes up.
   bool serves_publishers() {
     const failover::NodeStatus status = node.node_status.get();
-    return status.ready() && os::local_now() - status.applied_at < sequencer::kHoldLimit;
+    const auto is_recent = [](std::optional<Instant> time) {
+      return time && os::local_now() - *time < sequencer::kHoldLimit;
+    };
+    return status.ready() && is_recent(status.applied_at) &&
+           (status.broadcaster == config.name || is_recent(node.peers.last_heard(status.broadcaster)));
   }
 
   std::string status_text() {
@@ -110,6 +123,7 @@ struct Server::Parts {
   /// As they were last read.
   std::mutex air_mutex;
   broadcast::AirSettings air_settings = config.air.settings;  ///< As they were last read.
+  settings::SharedSettings planned_settings;
   peers::FoldedLog resp_log;  ///< Apart from the warnings in the status, which anybody may read.
   os::Descriptor folder_lock = claim_folder(config.data_folder);
   cluster::Supervisor supervisor{supervisor_settings(config)};
@@ -117,9 +131,7 @@ struct Server::Parts {
   LatentFaults latent_faults{node, folder_lock};
   PublisherService service{node};
   resp::RespServer resp_server{resp_settings(), service};
-  peers::PeerServer peer_server{
-      config, peer_handlers_of(
-                  node, [this] { return status::to_text(report()); }, [this] { return recall(config); })};
+  peers::PeerServer peer_server{config, peer_handlers()};
   status::PeerReports peer_reports{config};
   status::StatusServer status_server{
       {config.listen_host, config.self().status_port},
@@ -149,6 +161,11 @@ std::vector<std::string> Server::reload(const settings::ServerConfig& config) {
   const std::scoped_lock lock(parts_->air_mutex);
   parts_->air_settings = config.air.settings;
   return settings::changed_settings(parts_->fixed_settings, fixed_settings);
+}
+
+void Server::note_plan(const settings::ServerConfig& config) {
+  const std::scoped_lock lock(parts_->air_mutex);
+  parts_->planned_settings = settings::rolling_settings_of(config);
 }
 
 std::optional<cluster::RestoreOrder> Server::ordered_restore() const {

@@ -24,6 +24,8 @@ class Server {
   /// Takes the publishers, the air's shares, the popularity file and the signing key afresh. Gives the names
   /// of the other settings that differ from those in use. Throws InputError, and then changes nothing.
   [[nodiscard]] std::vector<std::string> reload(const settings::ServerConfig& config);
+  /// For the status: what its settings file says now.
+  void note_plan(const settings::ServerConfig& config);
   /// The staged checkpoint, once a restore wants this server to start again from it.
   [[nodiscard]] std::optional<cluster::RestoreOrder> ordered_restore() const;
   /// Hands over the air and answers the batches that it has taken, so that it can stop without a gap.

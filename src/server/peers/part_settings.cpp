@@ -24,6 +24,7 @@ cluster::ClusterSettings cluster_settings_of(const settings::ServerConfig& confi
           .listen_host = config.listen_host,
           .folder = config.log_folder(),
           .certificates = certificates_of(config),
+          .keeps_certificate = config.tls.has_value(),
           .callers = [config] { return config.committed_list(); }};
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/os/clock.h"
 #include "base/os/file.h"
+#include "server/cluster/listed_callers.h"
 #include "server/cluster/rpc_server.h"
 #include "server/cluster/supervisor_link.h"
 #include "server/etcd_log/rpc.h"
@@ -18,6 +19,8 @@ constexpr int kMostEnvelopeBytes = 256 << 20;
 constexpr std::size_t kPieceBytes = std::size_t{1} << 20U;
 constexpr int kKeepaliveMilliseconds = 2000;
 constexpr Duration kReconnectInterval = std::chrono::milliseconds(50);
+/// TCP, TLS and HTTP/2 take about four round trips. gRPC gives up a connection after this long.
+constexpr Duration kTimeToConnect = std::chrono::seconds(3);
 constexpr Duration kFetchTimeout = std::chrono::minutes(30);
 
 Envelope envelope_of(FeedId feed, ByteView body) {
@@ -110,6 +113,7 @@ class PeerClient::Connection {
   FeedId feed;
   std::unique_ptr<Peer::Stub> stub;
   std::optional<Conversation> conversation;
+  Duration time_to_connect{};  ///< Is added to the first request's timeout.
 
  private:
   std::string name_;
@@ -124,7 +128,9 @@ PeerCredentials credentials_of(const settings::ServerConfig& config) {
 PeerClient::PeerClient(FeedId feed, const PeerCredentials& credentials, const settings::ServerAddress& peer)
     : connection_(std::make_unique<Connection>(feed, credentials, peer)) {}
 PeerClient::PeerClient(const settings::ServerConfig& config, const settings::ServerAddress& peer)
-    : PeerClient(config.feed, credentials_of(config), peer) {}
+    : PeerClient(config.feed, credentials_of(config), peer) {
+  connection_->time_to_connect = kTimeToConnect;
+}
 PeerClient::~PeerClient() = default;
 PeerClient::PeerClient(PeerClient&& other) noexcept = default;
 
@@ -139,7 +145,7 @@ Bytes PeerClient::ask(PeerRequest kind, ByteView arguments, Duration timeout, co
     connection_->check(connection_->conversation->ask(request, answer, timeout));
   } else {
     grpc::ClientContext context;
-    context.set_deadline(etcd_log::rpc_deadline(timeout));
+    context.set_deadline(etcd_log::rpc_deadline(timeout + std::exchange(connection_->time_to_connect, {})));
     const std::stop_callback cancel(stop, [&] { context.TryCancel(); });
     connection_->check(connection_->stub->Ask(&context, request, &answer));
   }
@@ -179,7 +185,8 @@ class PeerServer::Service final : public Peer::Service {
   grpc::Status KeepAsking(grpc::ServerContext* context,
                           grpc::ServerReaderWriter<Envelope, Envelope>* stream) override {
     Envelope answer;
-    for (Envelope request; stream->Read(&request);) {
+    const std::string serial = cluster::serial_of_caller(*context->auth_context());
+    for (Envelope request; stream->Read(&request) && !handlers_.revoked().contains(serial);) {
       if (grpc::Status status = Ask(context, &request, &answer); !status.ok()) return status;
       stream->Write(answer);
     }
@@ -221,7 +228,9 @@ class PeerServer::Service final : public Peer::Service {
 };
 
 PeerServer::PeerServer(const settings::ServerConfig& config, Handlers handlers)
-    : service_(std::make_unique<Service>(config.feed, std::move(handlers))) {
+    : service_(std::make_unique<Service>(config.feed, handlers)) {
+  cluster::ClusterSettings callers = cluster_settings_of(config);
+  callers.revoked = std::move(handlers.revoked);
   grpc::ServerBuilder builder;
   // A stream holds a thread, so one from a machine that has lost power must end.
   builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, 5 * kKeepaliveMilliseconds);
@@ -229,7 +238,7 @@ PeerServer::PeerServer(const settings::ServerConfig& config, Handlers handlers)
   builder.SetSyncServerOption(grpc::ServerBuilder::MAX_POLLERS, 8);
   builder.RegisterService(service_.get());
   service_->server.emplace(builder, config::HostPort{config.listen_host, config.self().peer_port},
-                           cluster::server_credentials(cluster_settings_of(config)));
+                           cluster::server_credentials(callers));
 }
 
 PeerServer::~PeerServer() { service_->server.reset(); }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <stop_token>
 
 #include "server/checkpoint/checkpoint.h"
@@ -47,6 +48,7 @@ PeerCredentials credentials_of(const settings::ServerConfig& config);
 class PeerClient {
  public:
   PeerClient(FeedId feed, const PeerCredentials& credentials, const settings::ServerAddress& peer);
+  /// For a few requests. The first one's timeout leaves out the time to connect.
   PeerClient(const settings::ServerConfig& config, const settings::ServerAddress& peer);
   ~PeerClient();
   PeerClient(PeerClient&& other) noexcept;
@@ -69,6 +71,8 @@ class PeerServer {
     /// Whatever it throws goes back to the caller as a refusal.
     std::function<Bytes(PeerRequest, ByteView)> answer;
     std::function<std::optional<checkpoint::CheckpointFile>()> newest_checkpoint;
+    /// The serial numbers of the certificates to refuse.
+    std::function<std::set<std::string>()> revoked = [] { return std::set<std::string>(); };
   };
 
   /// Throws InputError if the port is taken.

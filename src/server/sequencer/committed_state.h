@@ -26,13 +26,17 @@ class CommittedState {
   /// The last version's, for their memory.
   [[nodiscard]] std::vector<Changes> take_spent_changes() { return std::exchange(changes_, {}); }
   /// Goes on as a lineage that has inherited this state.
-  void continue_as(Lineage lineage) { checkpoint_.lineage = lineage; }
+  void continue_as(Lineage lineage, LineageName name = 0) {
+    checkpoint_.lineage = lineage;
+    checkpoint_.name = name;
+  }
   /// Cheap, since it shares the store's pages.
   [[nodiscard]] checkpoint::Checkpoint copy() const;
   /// For another thread to write. It stays good whatever becomes of this, and costs later versions little.
   [[nodiscard]] checkpoint::Snapshot snapshot();
 
   [[nodiscard]] Lineage lineage() const { return checkpoint_.lineage; }
+  [[nodiscard]] LineageName lineage_name() const { return checkpoint_.name; }
   [[nodiscard]] FeedTime time() const { return checkpoint_.time; }
   [[nodiscard]] const store::ChannelStores& store() const { return checkpoint_.store; }
   [[nodiscard]] const loads::LoadState& loads() const { return checkpoint_.loads; }

@@ -42,4 +42,12 @@ SharedSettings shared_settings_of(const ServerConfig& started, const broadcast::
           {"air.other_repair_speed", to_string(air.other_repair_speed)}};
 }
 
+SharedSettings rolling_settings_of(const ServerConfig& config) {
+  SharedSettings settings = shared_settings_of(config, config.air.settings);
+  std::erase_if(settings, [](const auto& each) {
+    return each.first != "servers.site" && !each.first.starts_with("the number of");
+  });
+  return settings;
+}
+
 }  // namespace kestrel::settings

@@ -12,5 +12,7 @@ using SharedSettings = std::map<std::string, std::string>;
 
 /// Of a server that was started with `started`, and has last read `air`.
 SharedSettings shared_settings_of(const ServerConfig& started, const broadcast::AirSettings& air);
+/// Those that are changed by restarting one server at a time: sites, witnesses and destinations.
+SharedSettings rolling_settings_of(const ServerConfig& config);
 
 }  // namespace kestrel::settings

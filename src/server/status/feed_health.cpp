@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <set>
 
 #include "base/record/limits.h"
 #include "base/record/text.h"
@@ -145,18 +146,29 @@ void check_unlisted(const std::vector<Report>& reports, Problems& problems) {
   }
 }
 
+/// Whether every server's file has one value for it, so that only restarts are lacking.
+bool is_being_rolled_out(const std::string& setting, const std::vector<Report>& reports) {
+  std::set<std::string> planned;
+  for (const Report& report : reports) {
+    if (answers(report))
+      planned.insert(report.value("planned_settings", Report::object()).value(setting, ""));
+  }
+  return planned.size() == 1 && !planned.contains("");
+}
+
 /// The air would change with the broadcaster.
-void check_shared_settings(const std::vector<Report>& reports, Problems& problems) {
+void check_shared_settings(const std::vector<Report>& reports, Problems& problems, bool rolled_out = false) {
   const auto first =
       std::ranges::find_if(reports, [](const Report& each) { return each.contains("shared_settings"); });
   for (const Report& report : reports) {
     const Report settings = report.value("shared_settings", Report::object());
     for (const auto& setting : settings.items()) {
       const std::string other = first->at("shared_settings").value(setting.key(), "");
-      if (setting.value() == other) continue;
-      problems.push_back(fmt::format("{} is {} on {} and {} on {}, but must be the same on every server.",
-                                     setting.key(), other, text_at(*first, "name"),
-                                     setting.value().get<std::string>(), text_at(report, "name")));
+      if (setting.value() == other || is_being_rolled_out(setting.key(), reports) != rolled_out) continue;
+      problems.push_back(fmt::format(
+          "{} is {} on {} and {} on {}, {}.", setting.key(), other, text_at(*first, "name"),
+          setting.value().get<std::string>(), text_at(report, "name"),
+          rolled_out ? "until each server has restarted" : "but must be the same on every server"));
     }
   }
 }
@@ -212,6 +224,7 @@ Problems cautions_of(const std::vector<Report>& reports) {
   if (held_back >= kNotableSeconds)
     cautions.push_back(fmt::format(
         "The feed is overloaded: a publisher has sent more than it takes for {:.0f} s.", held_back));
+  check_shared_settings(reports, cautions, true);
   return cautions;
 }
 

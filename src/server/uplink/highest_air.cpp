@@ -11,20 +11,37 @@ namespace {
 
 constexpr os::FileFormat kFormat{"highest air", 1};
 
-std::filesystem::path file_of(const settings::ServerConfig& config) {
-  return config.data_folder / "highest-air";
+/// Any of them may be put in the place of the whole data folder.
+void copy_to_discards(const settings::ServerConfig& config, ByteView bytes, peers::FoldedLog& warnings) {
+  try {
+    std::error_code absent;
+    for (const auto& kept : std::filesystem::directory_iterator(discard_folder(config), absent)) {
+      if (kept.is_directory())
+        os::write_checked_file(kept / highest_air_file(config).filename(), kFormat, bytes);
+    }
+  } catch (const std::system_error& error) {
+    warnings.warn(error.what());
+  }
 }
 
 }  // namespace
 
+std::filesystem::path highest_air_file(const settings::ServerConfig& config) {
+  return config.data_folder / "highest-air";
+}
+
+std::filesystem::path discard_folder(const settings::ServerConfig& config) {
+  return config.data_folder / "discarded";
+}
+
 peers::AirRank read_highest_air(const settings::ServerConfig& config) {
-  if (!exists(file_of(config))) return {};
+  if (!exists(highest_air_file(config))) return {};
   try {
-    const Bytes bytes = os::read_checked_file(file_of(config), kFormat);
+    const Bytes bytes = os::read_checked_file(highest_air_file(config), kFormat);
     Reader in(bytes);
     return peers::read_air_rank(in);
   } catch (const FormatError& error) {
-    spdlog::warn("ignoring {}: {}", file_of(config).string(), error.what());
+    spdlog::warn("ignoring {}: {}", highest_air_file(config).string(), error.what());
     return {};
   }
 }
@@ -35,10 +52,11 @@ bool write_highest_air(const settings::ServerConfig& config, peers::AirRank high
   Writer out(bytes);
   peers::write_air_rank(out, highest);
   try {
-    os::write_checked_file(file_of(config), kFormat, bytes);
+    os::write_checked_file(highest_air_file(config), kFormat, bytes);
+    copy_to_discards(config, bytes, warnings);
     return true;
   } catch (const std::system_error& error) {
-    warnings.warn("cannot write " + file_of(config).string() + ": " + error.code().message());
+    warnings.warn("cannot write " + highest_air_file(config).string() + ": " + error.code().message());
     return false;
   }
 }

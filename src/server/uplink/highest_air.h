@@ -10,6 +10,10 @@
 
 namespace kestrel::uplink {
 
+std::filesystem::path highest_air_file(const settings::ServerConfig& config);
+/// Has a folder for what each restore discarded, with a current copy of that file.
+std::filesystem::path discard_folder(const settings::ServerConfig& config);
+
 /// What the server's data folder records. A missing or damaged file counts as nothing heard.
 peers::AirRank read_highest_air(const settings::ServerConfig& config);
 /// Says whether it could.

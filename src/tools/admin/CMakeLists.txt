@@ -1,1 +1,1 @@
-kestrel_part(admin LINKS kestrel_importer kestrel_status kestrel_uplink kestrel_valuation PACKAGES absl_strings)
+kestrel_part(admin LINKS kestrel_engine kestrel_importer kestrel_status kestrel_uplink kestrel_valuation PACKAGES absl_strings)

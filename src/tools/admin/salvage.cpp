@@ -33,6 +33,8 @@ Salvage newest_checkpoint(const settings::ServerConfig& server, const std::optio
     if (file.lineage == unfinished || (continued_only && !continued)) continue;
     try {
       checkpoint::Checkpoint state = read_backup(file.path, server.feed);
+      if (log && log->damage.empty() && log->state.head.disowns(state.lineage, state.name))
+        throw FormatError("it is of another history that has the same lineage");
       // Releases up to 0.3.0 left no note of a restore that they did not finish.
       if (log && log->damage.empty() && file.lineage > log->position.branch &&
           sequencer::decode_server_state(state.server_state).starts_lineage)

@@ -5,6 +5,7 @@
 #include "base/os/clock.h"
 #include "server/cluster/logged_servers.h"
 #include "server/cluster/member_start.h"
+#include "server/engine/saving_rule.h"
 #include "server/peers/part_settings.h"
 #include "server/status/server_reports.h"
 
@@ -25,6 +26,42 @@ bool holds_within(Duration patience, const std::function<bool()>& condition) {
 bool holds_records(const status::Report& report, const cluster::MemberStatus& member) {
   return report.at("ready") == true && !report.at("checkpoint").is_null() &&
          report.at("checkpoint").get<Version>() >= member.trimmed;
+}
+
+/// A list passes the same gate as a write. Empty if it would be saved once these servers had stored it.
+std::string why_unsaved(const engine::SavingRule& rule, const config::ServerList& list,
+                        cluster::ServerSet holders) {
+  engine::HeldVersions held;
+  for (std::size_t server = 0; server < list.servers.size(); ++server)
+    held[list.servers[server].name] = holders[server] ? 1 : 0;
+  return rule.saved(held) > 0 ? "" : rule.explain(held, 1);
+}
+
+/// The rule as it stands once `next` has taken the place of `list`.
+engine::SavingRule rule_under(const config::ServerList& next, const config::ServerList& list,
+                              const cluster::MemberStatuses& statuses) {
+  engine::SavingRule rule{next.servers};
+  for (const std::optional<cluster::MemberStatus>& status : statuses) {
+    if (status && status->writes && !status->follows) rule.off = status->servers_off;
+  }
+  for (const config::ServerAddress& server : next.servers) {
+    if (!list.holds(server)) rule.off.push_back(server.name);
+  }
+  return rule;
+}
+
+/// A server that does not answer may have an uplink, but nobody could broadcast until it was back.
+void require_uplink(const config::ServerList& list, const config::ServerList& next,
+                    const std::vector<status::Report>& reports) {
+  std::string leaving;
+  for (std::size_t server = 0; server < reports.size(); ++server) {
+    if (!reports[server].contains("uplink") || reports[server]["uplink"].at("kind") == "none") continue;
+    if (next.holds(list.servers[server])) return;
+    leaving = list.servers[server].name;
+  }
+  if (!leaving.empty() && !next.place_of(leaving))
+    throw InputError(leaving +
+                     " is the last running server with an uplink. Give another one an uplink first");
 }
 
 }  // namespace
@@ -78,7 +115,11 @@ std::string ServerChange::obstacle_to(const config::ServerList& next) const {
     troubles += fmt::format(", {} {}", list_.servers[server].name, trouble);
   }
   const std::size_t needed = cluster::steady_servers_needed(list_, next);
-  if (steady.count() >= needed) return {};
+  if (steady.count() >= needed) {
+    require_uplink(list_, next, reports);
+    const std::string shortage = why_unsaved(rule_under(next, list_, statuses), list_, steady);
+    return shortage.empty() ? "" : shortage + ". Nothing has been changed";
+  }
   std::string obstacle =
       fmt::format("this needs {} other servers that vote and are ready, but{}. Nothing has been changed",
                   needed, troubles.substr(1));
@@ -139,8 +180,12 @@ void ServerChange::commit(std::vector<settings::ServerAddress> servers) {
 void ServerChange::await_effect() const {
   const cluster::ClusterSettings settings = cluster_of(list_);
   cluster::SupervisorLinks links(settings);
+  std::string shortage;
   const auto has_taken_effect = [&] {
     const cluster::MemberStatuses statuses = links.ask_all();
+    const cluster::ServerSet holders = cluster::steady_servers(list_, list_, statuses);
+    shortage = why_unsaved(rule_under(list_, list_, statuses), list_, holders);
+    if (!shortage.empty()) return false;
     const auto writes = [](const std::optional<cluster::MemberStatus>& each) { return each && each->writes; };
     const auto lags = [&](const std::optional<cluster::MemberStatus>& each) {
       return each && each->writes && each->list.revision < list_.revision;
@@ -150,8 +195,10 @@ void ServerChange::await_effect() const {
     const auto members = links.list_members(writer - statuses.begin());
     return members && cluster::find_stray(*members, settings) == nullptr;
   };
-  if (!holds_within(kStepPatience, has_taken_effect))
-    throw std::runtime_error("the change is committed, but has yet to take effect: see `kestrel members`");
+  if (holds_within(kStepPatience, has_taken_effect)) return;
+  if (!shortage.empty())
+    throw std::runtime_error("the change has been made, but may yet be lost: " + shortage);
+  throw std::runtime_error("the change is committed, but has yet to take effect: see `kestrel members`");
 }
 
 }  // namespace kestrel::admin

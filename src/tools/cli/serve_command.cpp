@@ -91,8 +91,10 @@ struct Serve {
     admin::prepare_disk(config);
     for (const std::string& failure : settings::sync_bundle(config, file)) spdlog::warn("{}", failure);
     node::Server running(config, admin::answer_recall);
+    std::filesystem::file_time_type edited;
     while (!stop.has_come() && !running.is_unwanted()) {
       running.check();
+      note_edits(running, edited);
       if (const std::optional<cluster::RestoreOrder> restored = running.ordered_restore()) {
         spdlog::warn("restored to version {} as lineage {}: starting again", restored->state.version,
                      restored->state.lineage);
@@ -105,6 +107,17 @@ struct Serve {
     running.leave();
     config.displaced = running.await_displacement([&] { return stop.has_come(); });
     return std::nullopt;
+  }
+
+  void note_edits(node::Server& running, std::filesystem::file_time_type& last_seen) const {
+    std::error_code missing;
+    const std::filesystem::file_time_type edited = last_write_time(file, missing);
+    if (std::exchange(last_seen, edited) == edited) return;
+    try {
+      running.note_plan(settings::load_server_config(file));
+    } catch (const std::runtime_error& error) {
+      spdlog::debug("{}", error.what());  // It may be half written.
+    }
   }
 
   void reload(node::Server& running, settings::ServerConfig& in_use) const {

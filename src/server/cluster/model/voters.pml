@@ -5,6 +5,7 @@
  * or not its member still runs. Each entry reaches any set of disks, and if that is no quorum the generation
  * ends. At each seed any minority may be silent, and either disks are empty or excused, or one is as it was at
  * an earlier moment. A server that has suffered none of that may have run without a break.
+ * With TWO_GONE, one of three servers may be empty while another is empty or excused.
  *
  * A story has STEPS entries or seeds, and a last seed. It begins with all SERVERS voting, or with REPLACED a
  * bare majority. With CHANGES, so many servers are added or removed on the way, and with SHRINKING only
@@ -26,6 +27,8 @@
  *   SPARE_PROMISED   they do so although a later generation was promised
  *   SPARE_RESTARTED  two voters do so although both have restarted
  *   SPARE_FOR_SURVIVOR  one of two voters may also go on with the third server, if neither has restarted
+ *   ALONE_RESTARTED  with TWO_GONE, one of two voters does without both other logs although it has restarted
+ *   ALONE_PROMISED   or although it has promised a later generation
  *   SAVE_ON_COMMIT   a quorum of the voters is enough to save a write
  *   REMOVE_TO_ONE    the leader may remove every other voter
  * These change the rule by which a seed does without one silent voter:
@@ -294,6 +297,16 @@ inline join() {
 #define MOST_LOST DISPENSABLE
 #endif
 
+#if defined(ALONE_RESTARTED)
+#define WAS_ASKED (last <= disk[best].generation)
+#elif defined(ALONE_PROMISED)
+#define WAS_ASKED HAS(unbroken, best)
+#else
+#define WAS_ASKED (HAS(unbroken, best) && last <= disk[best].generation)
+#endif
+#define HOLDS_EVERY_COMMIT (COUNT(LIST) == 3 && WAS_ASKED && !disk[best].pending && UNLISTED == 0 && \
+  !IS_QUORUM(~BIT(best), disk[best].voters) && !IS_QUORUM(~BIT(best), disk[best].earlier))
+
 #ifdef REMOVE_TO_ONE
 #define FEWEST_VOTERS 1
 #else
@@ -307,7 +320,12 @@ inline strike() {
   if
   :: !rolled_back && silent == 0 -> choose(absent, LIST, DISPENSABLE); unbroken = unbroken & ~absent
   :: !rolled_back ->
+#ifdef TWO_GONE
+     choose(lost, LIST & ~silent, 2);
+     if :: silent == 0 && COUNT(lost) == 1 -> choose(absent, LIST & ~lost, 1); unbroken = unbroken & ~absent :: else fi;
+#else
      choose(lost, LIST & ~silent, MINORITY);
+#endif
      missed = missed | lost; unbroken = unbroken & ~lost;
      d_step { EACH { if :: HAS(lost, each) -> erase(disk[each]); promised[each] = 0; kept[each] = 0 :: else fi }; skip }
   :: !rolled_back && copied_promise != 0 && missed == 0 ->
@@ -358,7 +376,10 @@ inline seed() {
   leader.generation = last + 1; leader.index = 0; leader.voters = BIT(best); leader.earlier = BIT(best);
   leader.pending = 0;
   copy(leader, disk[best]);
-  opened = 0; ended = 0; unbroken = (unbroken & (silent | ~LIST)) | BIT(best)
+#ifndef TWO_GONE
+  unbroken = unbroken & (silent | ~LIST);
+#endif
+  opened = 0; ended = 0; unbroken = unbroken | BIT(best)
 }
 
 /* Every story that is over becomes the same state. */
@@ -388,7 +409,8 @@ inline restart() {
   if :: KNOW_BETTER & LIST & ~silent & ~absent -> best = 5 :: else fi;
 #endif
   if
-  :: best == 5 || COUNT(lost) > MOST_LOST || (silent != 0 && !CAN_SPARE) || UNLISTED_HELD_MORE -> steps = STEPS + 1
+  :: best == 5 || (COUNT(lost) > MOST_LOST && !HOLDS_EVERY_COMMIT) || (silent != 0 && !CAN_SPARE) ||
+     UNLISTED_HELD_MORE -> steps = STEPS + 1
   :: else ->
      if
      :: COUNT(lost | UNLISTED) >= 2 && TWO_HELD_MORE -> assert(CHANGES > 0 || disk[best].voters != ALL); steps = STEPS + 1
