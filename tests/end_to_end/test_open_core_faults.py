@@ -2,7 +2,9 @@
 
 import contextlib
 import datetime
+import os
 import signal
+import subprocess
 import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
@@ -12,8 +14,9 @@ import redis
 
 from air_decoder import Seat, packets_of
 from harness import kestrel, wait_until
-from server_rig import answered, standbys
+from server_rig import answered, etcd_of, standbys
 from terminal_daemon import Daemon
+from test_full_disks import move_data, small_disk  # noqa: F401
 from test_known_faults import known_fault
 from test_real_disks_and_links import etcd_leader
 from test_seats import install, seats
@@ -142,3 +145,28 @@ def test_three_distant_sites_go_on_without_the_one_that_leads_the_log(make_sites
         if time.monotonic() > deadline:
             pytest.fail("the other two sites acknowledged nothing in 45 s")
         time.sleep(0.2)
+
+
+@known_fault("a server that applies no versions judges the others' by its last rule, and they believe it")
+def test_a_full_disk_does_not_keep_a_returned_site_off(make_feed, small_disk):  # noqa: F811
+    _, outside, enter = small_disk
+    feed = make_feed("--sites", "A,A,A,A,B", servers=5, start=False)
+    near, _, _, full, far = feed.servers
+    move_data(full, small_disk)
+    full.start(*enter)
+    feed.start()
+    far.stop()
+    wait_until(lambda: full.status().get("only_site_left"), "the site to count as off")
+    for volume in range(20):
+        write(full, "K0001", volume)
+        time.sleep(0.1)
+    subprocess.run(["dd", "if=/dev/zero", f"of={outside}/filler", "bs=1M"], capture_output=True, check=False)
+    os.kill(etcd_of(full), signal.SIGKILL)
+    wait_until(lambda: "free some space" in str(full.status()), "the full disk to be named")
+    far.start()
+    write(far, "K0001", 1)
+    wait_until(lambda: near.status().get("only_site_left") is False, "the site's return")
+    time.sleep(2)
+    far.kill()
+    if any(acknowledges(near.redis(), "K0001", 2) for _ in range(5)):
+        pytest.fail("one site acknowledged a write after the other had crashed")
