@@ -255,19 +255,23 @@ TEST(KnownFault, AFullCacheTakesABlockWhosePacketsCameTogether) {
 TEST(KnownFault, AReportCountsAsSentOnceASuccessorHasSentWhatItsSenderBegan) {
   const Bytes record = repair::make_record(1, Bytes(900));
   const Bytes digest(sizeof(wire::ShortDigest));
-  const wire::ReportFrame whole{.stream = {.epoch = 1, .row_bytes = 500},
-                                .section = kOtherSection,
-                                .version = 1,
-                                .size = static_cast<std::uint32_t>(record.size()),
-                                .bytes = record};
+  wire::ReportFrame whole{.stream = {.epoch = 1, .row_bytes = 500},
+                          .section = kOtherSection,
+                          .version = 1,
+                          .size = static_cast<std::uint32_t>(record.size()),
+                          .bytes = record};
   wire::ReportFrame begun = whole;
   begun.bytes = {};
   begun.rows = {.bytes = 500, .digests = digest};
-  repair::ReportReceiver receiver;
-  receiver.take(wire::Frame(begun), {.label = {.epoch = 1}});
-  ASSERT_EQ(receiver.latest_sent(), 0);
-  receiver.take(wire::Frame(whole), {.label = {.epoch = 2}});
-  EXPECT_EQ(receiver.latest_sent(), 1);
+  // The successor may go on with the stream, or start its own.
+  for (const Epoch of_stream : {1, 2}) {
+    whole.stream.epoch = of_stream;
+    repair::ReportReceiver receiver;
+    receiver.take(wire::Frame(begun), {.label = {.epoch = 1}});
+    ASSERT_EQ(receiver.latest_sent(), 0);
+    receiver.take(wire::Frame(whole), {.label = {.epoch = 2}});
+    EXPECT_EQ(receiver.latest_sent(), 1) << of_stream;
+  }
 }
 
 // A sender stops before the rows of a block have all come here. The monitors had those of the first report,

@@ -60,8 +60,10 @@ TEST_F(AMonitor, SoonPrefersADryUplinkToOneThatLosesThreeTenths) {
 }
 
 TEST_F(AMonitor, PrefersNeitherOfTwoUplinksThatLoseAlike) {
-  for (const double loss : {0.0, 0.1, 0.3, 0.6, 0.9}) {
-    EXPECT_EQ(listen_for(2min, {.air = loss, .probes = loss}), 2min) << loss;
+  for (const bool rests : {true, false}) {
+    prober = Prober(1, rests);
+    for (const double loss : {0.0, 0.1, 0.3, 0.6, 0.9})
+      EXPECT_EQ(listen_for(2min, {.air = loss, .probes = loss}), 2min) << loss;
   }
 }
 
