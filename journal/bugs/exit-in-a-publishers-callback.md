@@ -8,7 +8,6 @@ with a `timeout` of 2 s. When the callback raised an ordinary exception, `close`
 **Cause.** `Publisher._run_loop` catches only `Exception`. `SystemExit` ends the thread without marking the publisher as
 stopped or waking its callers, so `send` goes on taking batches that nothing sends.
 
-**Fix.** None has been tried.
+**Fix.** Whatever ends the thread stops the publisher, so its callers and its other batches get `PublisherStopped`. It costs nothing.
 
-**Test.** `test_an_exit_in_a_callback_does_not_hang_its_publisher` in `tests/end_to_end/test_open_connector_faults.py`
-is an expected failure.
+**Test.** `test_an_exit_in_a_callback_does_not_hang_its_publisher`.

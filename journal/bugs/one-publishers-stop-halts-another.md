@@ -8,7 +8,6 @@ acknowledged, and only their futures told of it.
 
 **Cause.** `Publisher.__exit__` halts without a flush for any `PublisherStopped`, whichever publisher raised it.
 
-**Fix.** None has been tried.
+**Fix.** It skips the flush only if this very publisher has stopped, or in a forked child. Leaving the block then waits for the batches, as with any other exception.
 
-**Test.** `test_one_publishers_stop_drops_no_batch_of_another` in `tests/end_to_end/test_open_connector_faults.py` is an
-expected failure.
+**Test.** `test_one_publishers_stop_drops_no_batch_of_another`.

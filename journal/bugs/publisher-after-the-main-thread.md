@@ -9,7 +9,6 @@ If the main thread joined the other, publishing went on.
 **Cause.** `asyncio.open_connection` looks a name up in a `ThreadPoolExecutor`. Python shuts those when the main thread
 ends, though other threads go on. Every `TRYAGAIN` makes the publisher connect again.
 
-**Fix.** None has been tried.
+**Fix.** The publisher's loop looks each name up in a thread of its own, which costs a thread for each connection by name.
 
-**Test.** `test_a_publisher_finds_a_server_by_name_after_the_main_thread_has_ended` in
-`tests/end_to_end/test_open_connector_faults.py` is an expected failure.
+**Test.** `test_a_publisher_finds_a_server_by_name_after_the_main_thread_has_ended`.

@@ -24,6 +24,7 @@ from queue import SimpleQueue
 from typing import NamedTuple, Optional, Union
 from urllib.parse import urlsplit
 
+from kestrel._loop import LastingLoop
 from kestrel._resp import ErrorReply, Reply, read_reply, spell
 from kestrel.terminal import DEFAULT_TIMEOUT, Names, Path, _listed
 from kestrel.values import Error, Refused
@@ -199,7 +200,7 @@ class Publisher:
         self._failing_since: Optional[float] = None
         self._denials: dict[str, str] = {}  # By server.
         self._hex_fields: set[str] = set()  # No field changes its type within a run.
-        self._loop = asyncio.new_event_loop()
+        self._loop = LastingLoop()
         self._task = self._loop.create_task(self._work())
         self._thread = threading.Thread(target=self._run_loop, name="kestrel-publisher", daemon=True)
         try:
@@ -259,7 +260,8 @@ class Publisher:
         return self
 
     def __exit__(self, kind: object, error: Optional[BaseException], traceback: object) -> None:
-        if isinstance(error, (KeyboardInterrupt, PublisherStopped)):
+        is_own_stop = isinstance(error, PublisherStopped) and (self._stopped or os.getpid() != self._process)
+        if is_own_stop or isinstance(error, KeyboardInterrupt):
             self._halt()
         else:
             self.close()
@@ -341,13 +343,15 @@ class Publisher:
             self._loop.run_until_complete(self._task)
         except asyncio.CancelledError:
             pass
-        except Exception as error:
+        except BaseException as error:  # A callback may raise SystemExit.
             reason = error if isinstance(error, Error) else PublisherStopped(repr(error))
         with self._lock:
             self._stopped = reason
         self._wake_waiters()
         for batch in self._unanswered.values():
-            batch.outcome.set_exception(reason)
+            # One has its outcome if its callback exited, and other callbacks may exit too.
+            with contextlib.suppress(BaseException):
+                batch.outcome.set_exception(reason)
         self._loop.run_until_complete(asyncio.sleep(0))  # The connection closes.
         self._loop.close()
 

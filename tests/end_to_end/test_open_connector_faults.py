@@ -59,7 +59,6 @@ threading.Thread(target=work).start()
 """
 
 
-@known_fault("asyncio looks names up in a pool of threads, which Python shuts once the main thread has ended")
 def test_a_publisher_finds_a_server_by_name_after_the_main_thread_has_ended(feed):
     with python(LATE_WORKER, f"localhost:{feed.servers[0].port}") as program:
         said = program.communicate(timeout=DEADLINE_S)[0]
@@ -94,14 +93,12 @@ with kestrel.Publisher(sys.argv[1:]) as publisher:
 """
 
 
-@known_fault("SystemExit ends the publisher's thread, and nothing marks the publisher as stopped")
 def test_an_exit_in_a_callback_does_not_hang_its_publisher(feed):
     with python(EXITING_CALLBACK, address(feed)) as program:
         assert program.stdout.readline() == "leaving\n"
         fail_unless_it_ends(program)
 
 
-@known_fault("`with` takes any PublisherStopped for that of its own publisher, and does not flush")
 def test_one_publishers_stop_drops_no_batch_of_another(make_feed):
     feed = make_feed()
     stopped = kestrel.Publisher([address(feed)])
