@@ -119,7 +119,6 @@ def test_a_seat_past_its_last_day_gets_no_key_from_a_slow_clock(make_feed, tmp_p
         pytest.fail("a seat that ended days ago deciphers the air")
 
 
-@known_fault("a forwarded request gets 200 ms for its answer, so a distant server never vouches for a write")
 def test_a_distant_server_takes_a_write_of_a_key_that_others_write(make_sites):  # noqa: F811
     feed = make_sites("2,1", "240").feed
     home = feed.broadcaster()

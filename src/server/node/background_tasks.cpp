@@ -16,25 +16,32 @@ constexpr Duration kGatherTime = kLeastVersionGap / 4;
 constexpr Duration kRetryPause = std::chrono::milliseconds(5);
 
 /// Short, since a paused broadcaster holds the call while its successor waits. Allows 5 MB a second.
-Duration timeout_for(ByteView request) {
-  return std::chrono::milliseconds(200) + std::chrono::nanoseconds(200) * request.size();
+/// A distant one gets twice what the last call took, whether or not that was answered.
+Duration timeout_for(ByteView request, Duration last_call) {
+  return std::clamp<Duration>(2 * last_call, std::chrono::milliseconds(200), sequencer::kMostLag) +
+         std::chrono::nanoseconds(200) * request.size();
 }
 
 void forward_batches(NodeContext& node, peers::PeerClients& peers, const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "kestrel-forward");
   Duration gathering{};
+  std::map<std::string, Duration> last_calls;
   const auto deliver = [&](const sequencer::ForwardRequest& request, const std::string& broadcaster) {
     gathering = request.submissions.empty() ? Duration() : kGatherTime;
     if (broadcaster == node.config.name) return node.leader_inbox.offer(request, os::local_now());
     peers::PeerClient* const peer = peers.find(broadcaster);
     if (peer == nullptr) return false;
+    const Instant asked = os::local_now();
+    bool taken = false;
     try {
       const Bytes bytes = sequencer::encode_forward_request(request);
-      return peer->ask(peers::PeerRequest::kForward, bytes, timeout_for(bytes)) == Bytes{1};
+      taken = peer->ask(peers::PeerRequest::kForward, bytes, timeout_for(bytes, last_calls[broadcaster])) ==
+              Bytes{1};
     } catch (const peers::PeerError& error) {
       node.warnings.warn(std::string("cannot forward batches: ") + error.what());
-      return false;
     }
+    last_calls[broadcaster] = os::local_now() - asked;
+    return taken;
   };
   using enum ingest::BatchForwarder::Forwarding;
   while (!stop.stop_requested()) {
