@@ -261,3 +261,71 @@ def test_a_repeated_restore_leaves_a_way_back_on_every_server(make_feed, tmp_pat
         if f"{saved}," in found:
             pytest.fail(f"the way back on {server.name} leads to the backup")
         assert "--accept-loss-after" in found
+
+
+@known_fault("a restore renames a forgotten publisher, but not in its unfinished loads")
+def test_a_restore_gives_no_load_to_a_namesake_of_its_publisher(make_feed, tmp_path):
+    feed = make_feed("--publisher", "fx")
+    server = feed.servers[0]
+    batch = server.redis(
+        username="fx", password=(feed.folder / "fx.credential").read_text().strip()
+    ).pipeline()
+    batch.execute_command("KESTREL.LOAD", "BEGIN", "half", "file", "K0001", "K1000").execute()
+    command(server, "backup", tmp_path / "backup")
+    clear = ["load", "--clear", "half", "--publisher", "fx"]
+    command(server, *clear)
+    for words in (["remove", "fx"], ["forget", "fx"], ["add", "fx", "--key-prefixes", "FX:"]):
+        command(server, "publisher", *words)
+    command(server, "restore", tmp_path / "backup", "--publishers", "fx")
+    done = command(server, *clear, check=False)
+    if done.returncode == 0:
+        pytest.fail("a publisher with limited rights has cleared another's load")
+    assert "belongs to publisher" in done.stderr
+
+
+@known_fault("a reunion does not check that the log is still the one that it stopped")
+def test_the_slower_of_two_reunions_discards_no_write(make_feed, tmp_path):
+    feed = make_feed("--encrypted", "--sites", "A,A,B", servers=3)
+    (*lost, survivor), listed = feed.servers, write_list(tmp_path, {1: "*"})
+    for server in lost:
+        server.kill()
+    command(survivor, "survive", "--confirm-off", "s1,s2", "--seats", listed)
+    for server in lost:
+        shutil.rmtree(server.data)
+    feed.start_around(survivor)
+    # It reads the list before it stops the log, and again afterwards.
+    os.mkfifo(pipe := tmp_path / "seats")
+    # Otherwise it can take 5 s to see that the servers have restarted, and fails on a dead connection.
+    alert = ["env", "GRPC_CLIENT_CHANNEL_BACKUP_POLL_INTERVAL_MS=10"]
+    with subprocess.Popen([*alert, KESTREL, "reunite", "--seats", pipe, "--config", survivor.config]):
+        with pipe.open("w") as first_list:
+            pipe.unlink()
+            os.mkfifo(pipe)
+            first_list.write(listed.read_text())
+        with pipe.open("w") as slow_list:
+            command(survivor, "reunite")
+            feed.wait_until_healthy()
+            wait_until(lambda: accepts(survivor), "a write")
+            slow_list.write(listed.read_text())
+    feed.wait_until_healthy()
+    if feed.redis().hget("K0001", "volume") != "7":
+        pytest.fail("the acknowledged write is gone")
+
+
+@known_fault("a restore changes the publishers without raising their revision")
+def test_a_change_that_began_before_a_restore_revives_nobody_whom_it_removed(make_feed, tmp_path):
+    feed = make_feed("--publisher", "leaked,quotes")
+    server, trace = feed.servers[0], tmp_path / "trace"
+    command(server, "backup", tmp_path / "backup")
+    held = ["strace", "-o", trace, "-e", "inject=fsync,fdatasync:signal=STOP:when=1"]
+    no_leak_check = ["-E", f"ASAN_OPTIONS={os.environ['ASAN_OPTIONS']}:detect_leaks=0"]
+    with running(
+        *held, *no_leak_check, KESTREL, "publisher", "add", "new", "--config", server.config
+    ) as adding:
+        wait_until(
+            lambda: trace.exists() and "stopped by SIGSTOP" in trace.read_text(), "the credential's sync"
+        )
+        command(server, "restore", tmp_path / "backup", "--publishers", "quotes")
+        wait_until(lambda: adding.poll() is not None or os.killpg(adding.pid, signal.SIGCONT), "its end")
+    if "leaked: removed" not in command(server, "publisher", "list").stdout:
+        pytest.fail("the publisher that the restore removed is back")
