@@ -12,6 +12,7 @@ const LABELS = {
   unclear: "Unclear",
   "minus below": "Minus, all below",
   "skip below": "Skip all below",
+  "count below": "Count all below",
   symbol: "Symbol",
   quantity: "Quantity",
   subtract: "Subtract from the quantity",

@@ -42,7 +42,8 @@ TEST(RowChoices, PassToNoOtherPortfolio) {
 TEST(RowChoices, CashKeepsItsCurrencyAsItsAmountChanges) {
   Desk desk;
   EXPECT_EQ(desk.confirm("Symbol,Qty / AAA,1 / CASH,500", {{"line 3", "cash EUR"}}), "500 EUR; 10 USD");
-  EXPECT_EQ(desk.value("Symbol,Qty / AAA,2 / CASH,400"), "400 EUR; 20 USD");
+  EXPECT_EQ(desk.value("Symbol,Qty / AAA,1 / CASH,400"), "400 EUR; 10 USD");
+  EXPECT_EQ(desk.value("Symbol,Qty / AAA,2 / CASH,400"), "unconfirmed 400 EUR; 20 USD");
   EXPECT_THAT(desk.value("Symbol,Qty / BBB,2 / CASH,400"), StartsWith("unconfirmed"));
 }
 
@@ -80,7 +81,23 @@ TEST(RowChoices, ARuleForSecuritiesNeitherShrinksNorDropsCash) {
   const std::string text = "Symbol,Quantity,Broker / AAA,10,Mine / BBB,100,- / Cash USD,500,";
   ASSERT_EQ(desk.confirm(text, {{"Broker", "listed"}, {"Broker:-", "skip"}, {"Broker:Mine", "count"}}),
             "600 USD");
-  EXPECT_EQ(desk.value(text + "-"), "600 USD");
+  EXPECT_EQ(desk.value(text + "-"), "unconfirmed 600 USD");
+  EXPECT_EQ(desk.confirm(text + "-", {{"line 4", "cash USD"}}), "600 USD");
+}
+
+TEST(RowChoices, AFilterLetsNoOtherCashOrBlankRowIn) {
+  for (const char* row :
+       {"Cash USD,500,,-", "Cash USD,,500,-", "Cash USD,,500,no", "Cash USD,,500,", "CCC,1,100,"}) {
+    Desk desk{.file = {.choices = {.only = "Held=x"}}};
+    EXPECT_EQ(desk.value(std::string("Symbol,Qty,Value,Held / AAA,10,100,x / BBB,1,20,- / ") + row),
+              "unconfirmed 100 USD")
+        << row;
+  }
+  Desk desk{.file = {.choices = {.only = "Account=1001"}}};
+  const std::string text = "Account,Symbol,Qty,Value / 1001,AAA,10,100 / 1002,BBB,1,20 / 1001,Cash USD,,5";
+  ASSERT_EQ(desk.confirm(text), "105 USD");
+  for (const char* row : {" / 1003,CCC,1,100", " / 1003,Cash USD,,7"})
+    EXPECT_THAT(desk.value(text + row), StartsWith("unconfirmed")) << row;
 }
 
 TEST(RowChoices, CashThatMovesBelowATitleOfShortsIsAQuestion) {
@@ -96,8 +113,11 @@ TEST(RowChoices, CashThatMovesBelowATitleOfShortsIsAQuestion) {
 TEST(RowChoices, PassToNoOtherPortfolioOfTheSameSymbols) {
   Desk desk;
   ASSERT_EQ(desk.confirm("Symbol,Qty / AAA,30 / BBB,5", {{"line 3", "minus"}}), "200 USD");
-  const std::string other = desk.value("Symbol,Qty / AAA,100 / BBB,5");
-  expect_failure("it is short", [&] { EXPECT_NE(other, "900 USD") << "it is short"; });
+  const std::string other = "Symbol,Qty / AAA,100 / BBB,5";
+  EXPECT_EQ(desk.confirm(other), "'line 3' is still open");
+  EXPECT_EQ(desk.confirm(other, {{"line 3", "count"}}), "1100 USD");
+  EXPECT_EQ(desk.value("Symbol,Qty / AAA,30 / BBB,5"), "200 USD");
+  EXPECT_EQ(desk.confirm("Symbol,Qty / AAA,31 / BBB,5"), "'line 3' is still open");
 }
 
 TEST(Evidence, ANearPriceSettlesNoName) {
@@ -217,8 +237,34 @@ TEST(RowChoices, AnEmptySectionOfShortsNegatesNoLongs) {
   ASSERT_EQ(desk.confirm("Symbol,Qty / Short / BBB,1 / Long / AAA,10",
                          {{"line 2", "minus below"}, {"line 4", "skip"}}),
             "80 USD");
-  const std::string total = desk.value("Symbol,Qty / Short / Long / AAA,10");
-  expect_failure("it is negated", [&] { EXPECT_NE(total, "-100 USD") << "it is negated"; });
+  const std::string covered = "Symbol,Qty / Short / Long / AAA,10";
+  EXPECT_EQ(desk.value(covered), "unconfirmed 100 USD");
+  EXPECT_EQ(desk.confirm(covered, {{"line 3", "skip"}}), "'line 3' is still open");
+  EXPECT_EQ(desk.confirm(covered, {{"line 3", "count below"}}), "100 USD");
+  EXPECT_EQ(desk.value("Symbol,Qty / Short / CCC,1 / Long / AAA,20"), "100 USD");
+}
+
+TEST(RowChoices, ThatOnASubtitleHoldsUnderNoOtherTitle) {
+  Desk desk;
+  ASSERT_EQ(desk.confirm("Symbol,Qty / Pitkät / AAA,10 / Lyhyet / Osakkeet / BBB,1 / Rahastot / KO,1",
+                         {{"line 2", "skip"},
+                          {"line 4", "minus below"},
+                          {"line 5", "minus below"},
+                          {"line 7", "minus below"}}),
+            "20 USD");
+  EXPECT_EQ(desk.value("Symbol,Qty / Pitkät / CCC,2 / Lyhyet / Osakkeet / BBB,2 / Rahastot / KO,1"),
+            "100 USD");
+  EXPECT_EQ(desk.value("Symbol,Qty / Pitkät / Osakkeet / AAA,10"), "unconfirmed 100 USD");
+  EXPECT_EQ(desk.confirm("Symbol,Qty / Pitkät / AAA,10 / Rahastot / KO,1"), "'line 4' is still open");
+}
+
+TEST(RowChoices, ASubtitleOfLongsEndsNoLaterShorts) {
+  Desk desk;
+  const std::string text = "Symbol,Qty / Long / AAA,10 / Funds / CCC,1 / Short / BBB,1";
+  ASSERT_EQ(desk.confirm(text, {{"line 2", "skip"}, {"line 4", "skip"}, {"line 6", "minus below"}}),
+            "180 USD");
+  EXPECT_EQ(desk.confirm(text + " / Funds / KO,1"), "'line 8' is still open");
+  EXPECT_EQ(desk.confirm(text + " / Funds / KO,1", {{"line 8", "minus below"}}), "120 USD");
 }
 
 TEST(RowChoices, DollarsPassToNoOtherCountry) {
@@ -251,9 +297,12 @@ TEST(Evidence, AStatementNeedsItsTotal) {
   const std::string layout = "interactive-brokers-statement";
   const std::string row = "Open Positions,Data,Summary,Stocks,USD,AAA,-,10,1,8,80,10,100,20,";
   EXPECT_EQ(download_total(layout, row), "unconfirmed 100 USD");
-  const std::string total =
-      download_total(layout, row + " / Open Positions,Total,,Stocks,USD,,,,,,80,,900,20,");
-  expect_failure("a row is missing", [&] { EXPECT_NE(total, "100 USD") << "a row is missing"; });
+  const std::string total = " / Open Positions,Total,,Stocks,USD,,,,,,80,,";
+  EXPECT_EQ(download_total(layout, row + total + "900,20,"), "partial 100 USD");
+  EXPECT_EQ(
+      download_total(layout, row + total + "100,20, / Open Positions,Total,,Stocks,EUR,,,,,,72,,90,18,"),
+      "100 USD");
+  EXPECT_EQ(download_total(layout, row + total + "100,20," + total + "900,20,"), "partial 100 USD");
 }
 
 TEST(Evidence, CashOnANarrowLineMayStandBeforeItsColumn) {
@@ -268,6 +317,10 @@ TEST(Evidence, CashThatReadsTwoWaysIsAQuestion) {
   const std::string head = "Symbol\tQty\tValue / EEE\t1\t5 / Cash EUR\t\t";
   ASSERT_EQ(desk.confirm(head + "500"), "505 EUR");
   EXPECT_THAT(desk.value(head + "12.500"), StartsWith("unconfirmed"));
+  const std::string bare = "Symbol,Qty,Value / EEE,1,5 / Cash EUR,,12.500";
+  EXPECT_EQ(desk.confirm(bare), "'decimal mark' is still open");
+  EXPECT_EQ(desk.value("Symbol,Qty,Value / EEE,1,5.00 / Cash EUR,,12.500"), "partial 5 EUR");
+  EXPECT_EQ(desk.confirm(bare, {{"decimal mark", ","}}), "12505 EUR");
 }
 
 TEST(Evidence, TwoCurrenciesBearOutAnUnnamedBase) {
@@ -275,6 +328,19 @@ TEST(Evidence, TwoCurrenciesBearOutAnUnnamedBase) {
   const std::string head = "Symbol,Qty,Price,Value (base) / AAA,10,10,8500 / ";
   EXPECT_EQ(desk.confirm(head + "EEE,10,5,4600", {{"Value (base)", "converted value"}}), "100 USD; 50 EUR");
   EXPECT_THAT(desk.value(head + "EEE,10,5,18400"), StartsWith("partial"));
+}
+
+TEST(Evidence, AnUnnamedBaseHidesNoMultiplier) {
+  Desk desk;
+  const std::string head = "Symbol,Qty,Price,Value (base) / ";
+  ASSERT_EQ(desk.confirm(head + "AAA,10,10,78 / EEE,10,5,43", {{"Value (base)", "converted value"}}),
+            "100 USD; 50 EUR");
+  EXPECT_EQ(desk.value(head + "AAA,10,10,80 / EEE,10,5,44"), "100 USD; 50 EUR");
+  for (const char* rows : {"AAA,10,10,7800 / EEE,10,5,4300", "AAA,10,10,7800 / BBB,5,20,7800",
+                           "AAA,10,10,78 / EEE,10,5,4300 / SAP,1,200,17200"}) {
+    desk.value(head + rows);
+    EXPECT_TRUE(desk.last.partial()) << rows;
+  }
 }
 
 TEST(RowChoices, ASubtitleOfShortsNegatesNoLaterLongs) {
@@ -290,14 +356,18 @@ TEST(Evidence, ThePriceOfCashIsNotItsAmount) {
   const std::string cut = "Symbol,Qty,Price,Day Change,Value / AAA,10,$10,$2,$100 / Cash,,$1.00,$1.25,";
   ASSERT_EQ(desk.confirm(cut + "$500", {{"Day Change", "free"}}), "600 USD");
   EXPECT_EQ(desk.value(cut), "partial 100 USD");
+  for (const char* end : {",", "\n", ",,\n"})
+    EXPECT_EQ(desk.value(cut.substr(0, cut.rfind(",$")) + end), "partial 100 USD") << end;
 }
 
 TEST(Evidence, SplitCashOfAnySpellingIsNotCounted) {
   Desk desk;
   const std::string held = "Symbol,Qty,Value / EEE,1,5 / Cash EUR,,";
   ASSERT_EQ(desk.confirm(held + "500\n"), "505 EUR");
-  const std::string total = desk.value(held + "12,500€\n");
-  expect_failure("it counts as 12", [&] { EXPECT_NE(total, "17 EUR") << "it counts as 12"; });
+  for (const char* amount : {"12,500€", "12,500-", "1,25,000", "1.200,50", "12,50", "(12,500)", "1 200,50"})
+    EXPECT_THAT(desk.value(held + amount + "\n"), testing::ContainsRegex("^(partial|unconfirmed) 5 EUR"))
+        << amount;
+  EXPECT_EQ(desk.confirm("Symbol,Qty,Value / EEE,1,5 / Cash EUR,300,500\n"), "partial 5 EUR");
 }
 
 TEST(Evidence, TheEndOfAWordNamesNoDollar) {
@@ -309,13 +379,13 @@ TEST(Evidence, QuotedCashNeedsNoLastLineBreak) {
   Desk desk;
   const std::string text = R"(Symbol,Qty,Price,Value / AAA,10,10,100 / Cash USD,"1,500.00")";
   ASSERT_EQ(desk.confirm(text + "\n"), "1600 USD");
-  const std::string total = desk.value(text);
-  expect_failure("it is called cut", [&] { EXPECT_EQ(total, "1600 USD") << "it is called cut"; });
+  EXPECT_EQ(desk.value(text), "1600 USD");
 }
 
 TEST(Evidence, AnAccountWithPointsShowsNoDecimalComma) {
-  const std::string total = Desk().value("Symbol,Quantity,Account / AAA,1.125,123.456.789");
-  expect_failure("a thousandfold", [&] { EXPECT_NE(total, "unconfirmed 11250 USD") << "a thousandfold"; });
+  EXPECT_EQ(Desk().value("Symbol,Quantity,Account / AAA,1.125,123.456.789"), "unconfirmed 11.25 USD");
+  EXPECT_EQ(Desk().value("Symbol,Quantity,Cost / AAA,1.500,15.000 / BBB,120.000,2.400.000"),
+            "unconfirmed 2415000 USD");
 }
 
 TEST(Evidence, AKeyThatCannotBeReadIsNotRespelled) {

@@ -41,6 +41,8 @@ struct Draft {
 bool is_listed(Draft& draft, std::size_t index);
 /// The row's own rule, or else its wording's, or null.
 const valuation::Rule* rule_of(const valuation::Layout& layout, const valuation::RowReading& use);
+/// Also if one of its values leaves it out.
+bool is_line_of_cash(const valuation::Layout& layout, const valuation::RowReading& use);
 /// For the row's wording if it would mean the same in any portfolio, and otherwise for the row alone.
 void set_rule(Draft& draft, std::size_t index, const Guess& guess);
 void set_own_rule(Draft& draft, std::size_t index, const Guess& guess);
@@ -58,6 +60,8 @@ void draft_aliases(Draft& draft);
 void draft_lines(Draft& draft);
 void draft_values(Draft& draft);
 void draft_repeats(Draft& draft);
+/// Asks about a decimal mark or a rate that the checks found in doubt.
+void doubt_figures(Draft& draft);
 valuation::Proposal describe(Draft& draft);
 
 }  // namespace kestrel::proposer

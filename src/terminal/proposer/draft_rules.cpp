@@ -285,21 +285,26 @@ void guess_column(Draft& draft, std::size_t table, std::size_t number) {
   }
 }
 
-/// Cash follows the side of its row too, so a side that only cash has needs a choice.
-void guess_sides_of_cash(Draft& draft, std::size_t table, std::size_t number) {
+/// Cash follows the side and the account of its row too, so one that only cash has needs a choice.
+void guess_values_of_cash(Draft& draft, std::size_t table, std::size_t number) {
   Column& column = draft.layout.tables[table].columns[number];
-  const bool has_sides = std::ranges::any_of(
-      column.values, [](const auto& value) { return value.second.effect == Effect::kMinus; });
+  const auto has = [&](Effect effect) {
+    return std::ranges::any_of(column.values,
+                               [&](const auto& value) { return value.second.effect == effect; });
+  };
+  const bool has_sides = has(Effect::kMinus);
+  const bool has_skips = has(Effect::kSkip);
   for (std::size_t index = 0; index < draft.reading->rows.size() && !column.counts(); ++index) {
     const RowReading& use = draft.reading->rows[index];
     if (use.place.table != table || use.effect != Effect::kCash) continue;
     const auto [key, rule] =
         listing_of(column, draft.sheet.rows[index].cell(number), use.quantity, draft.reading->decimal_mark);
     const bool sells = kSellWords.are(key) || key == "s";
-    if (rule != nullptr || key.starts_with('<') || is_blank(key) || !(sells || (has_sides && use.identity)))
-      continue;
+    const bool matters =
+        sells || has_skips || (has_sides && use.identity && !is_blank(key) && !key.starts_with('<'));
+    if (rule != nullptr || key == kBlank || !matters) continue;
     column.values[key] = {.effect = sells ? Effect::kMinus : Effect::kCount, .open = true};
-    draft.reasons[draft.column_id(table, number) + ":" + key] = "is this cash held or owed?";
+    draft.reasons[draft.column_id(table, number) + ":" + key] = "is this cash held, owed or left out?";
   }
 }
 
@@ -314,12 +319,23 @@ void take_only(Draft& draft, std::size_t table, std::size_t number) {
     return;
   column.open = false;
   for (std::size_t index = 0; index < draft.reading->rows.size(); ++index) {
-    const std::string cell = folded(draft.sheet.rows[index].cell(number));
-    if (draft.reading->rows[index].place.table != table || !draft.reading->rows[index].identity ||
-        cell.empty())
-      continue;
-    column.values[cell] = {cell == folded(only.substr(equals + 1)) ? Effect::kCount : Effect::kSkip};
+    const RowReading& use = draft.reading->rows[index];
+    if (use.place.table != table || !(use.identity || is_line_of_cash(draft.layout, use))) continue;
+    const std::string_view cell = draft.sheet.rows[index].cell(number);
+    if (shape_of(cell) == kBlank) {
+      column.values[std::string(kBlank)] = {.effect = Effect::kSkip, .open = true};
+      draft.reasons[draft.column_id(table, number).append(":").append(kBlank)] =
+          "is a row with nothing here left out too?";
+    } else {
+      column.values[folded(cell)] = {Effect::kSkip};
+    }
   }
+  // Another account's number must not count as any number.
+  std::erase_if(column.values, [](const auto& value) {
+    return value.first.starts_with('<') && value.second.effect == Effect::kCount;
+  });
+  const std::string wanted = only.substr(equals + 1);
+  column.values[shape_of(wanted) == kBlank ? std::string(kBlank) : folded(wanted)] = {};
 }
 
 /// An answer may name a cell, such as one account's number, that the column lists only by its shape.
@@ -400,9 +416,9 @@ void draft_values(Draft& draft) {
         if (before[table].columns[number].role != Role::kListed && !before[table].columns[number].counts())
           continue;
         guess_column(draft, table, number);
-        guess_sides_of_cash(draft, table, number);
         take_only(draft, table, number);
         take_values(draft, table, number);
+        guess_values_of_cash(draft, table, number);
       }
     }
     if (before == draft.layout.tables) return;

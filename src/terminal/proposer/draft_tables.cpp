@@ -139,6 +139,21 @@ void take_decimal_mark(Draft& draft, const std::vector<Place>& places) {
 
 }  // namespace
 
+void doubt_figures(Draft& draft) {
+  draft.mark_is_open = draft.mark_is_open ||
+                       std::ranges::count(draft.reading->news, News::Kind::kDecimalMark, &News::kind) > 0;
+  for (const auto& [table, per_dollar] : draft.reading->per_dollar) {
+    const std::size_t number = draft.layout.tables[table].find(Role::kConvertedValue).value();
+    const std::string id = draft.column_id(table, number);
+    Column& column = draft.layout.tables[table].columns[number];
+    column.open = !draft.used.contains(id);
+    // The rate moves with the feed's prices, and the code of a reading must not.
+    if (!column.open) column.per_dollar = per_dollar;
+    draft.reasons[id] =
+        fmt::format("a currency of about {:.3g} to the dollar, or a missing multiplier?", per_dollar);
+  }
+}
+
 void draft_tables(Draft& draft) {
   // A layout that fits needs no cells looked up.
   if (!draft.layout.tables.empty()) draft.reread();

@@ -87,6 +87,7 @@ Proposal propose(FileReader& reader, const Layout& base, const Choices& choices)
   draft_repeats(draft);
   reconcile_rows(draft);
   draft.reread();
+  doubt_figures(draft);
   remember(draft);
   return describe(draft);
 }

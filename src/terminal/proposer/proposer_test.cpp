@@ -140,7 +140,7 @@ TEST(Confirming, ATitleCanMakeShortsOrLeaveRowsOut) {
 TEST(Confirming, AChoiceOnOneRowPassesToNoOther) {
   Desk desk;
   EXPECT_EQ(desk.confirm("Symbol,Qty / AAA,30 / BBB,5", {{"line 3", "minus"}}), "200 USD");
-  EXPECT_EQ(desk.value("Symbol,Qty / AAA,20 / BBB,5"), "100 USD");
+  EXPECT_EQ(desk.value("Symbol,Qty / AAA,20 / BBB,5"), "unconfirmed 100 USD");
   EXPECT_EQ(desk.value("Symbol,Qty / AAA,30 / BBB,6"), "unconfirmed 420 USD");
   EXPECT_THAT(desk.open(), ElementsAre("line 3"));
   EXPECT_EQ(desk.value("Symbol,Qty / CCC,1"), "100 USD");

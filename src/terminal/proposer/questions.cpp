@@ -44,8 +44,9 @@ class Describer {
   }
 
   Proposal describe() && {
-    proposal_.line_choices = with_cash({"count", "minus", "skip"}, {"total", "header", "minus below",
-                                                                    "skip below", "times 100", "times 0.01"});
+    proposal_.line_choices =
+        with_cash({"count", "minus", "skip"},
+                  {"total", "header", "minus below", "skip below", "count below", "times 100", "times 0.01"});
     ask_about_file();
     for (std::size_t table = 0; table < draft_.layout.tables.size(); ++table) {
       const auto is_in = [&](const RowReading& use) { return use.place.table == table; };
@@ -175,7 +176,7 @@ class Describer {
     std::map<std::string, std::size_t> places;
     for (std::size_t index = 0; index < draft_.reading->rows.size(); ++index) {
       const RowReading& use = draft_.reading->rows[index];
-      if (use.place.table != table || !use.identity) continue;
+      if (use.place.table != table || !(use.identity || is_line_of_cash(draft_.layout, use))) continue;
       const std::string_view cell = draft_.sheet.rows[index].cell(number);
       const auto [key, rule] = listing_of(column, cell, use.quantity, draft_.reading->decimal_mark);
       if (rule == nullptr) continue;
@@ -247,9 +248,10 @@ class Describer {
     const bool is_new = rule == nullptr || old == nullptr || *old != *rule;
     const Row& row = draft_.sheet.rows[index];
     std::vector<std::string> choices =
-        use.identity      ? with_cash({"count", "minus", "skip"}, {"total", "times 100", "times 0.01"})
-        : has_number(row) ? with_cash({"skip"}, {"total"})
-                          : std::vector<std::string>{"skip", "minus below", "skip below", "header"};
+        use.identity ? with_cash({"count", "minus", "skip"}, {"total", "times 100", "times 0.01"})
+        : has_number(row)
+            ? with_cash({"skip"}, {"total"})
+            : std::vector<std::string>{"skip", "minus below", "skip below", "count below", "header"};
     // A line that fails a check has no choice yet, and blocks nothing: it is left out, and the total is
     // partial.
     add({.id = id,

@@ -34,14 +34,18 @@ bool is_trailer(Draft& draft, std::size_t index) {
   return more == 0 || more == 1 || more == 2;
 }
 
+bool looks_like_cash(const Draft& draft, std::size_t index) {
+  const Row& row = draft.sheet.rows[index];
+  const std::string_view symbol = row.cell(draft.table_of(draft.reading->rows[index]).find(Role::kSymbol));
+  return has_number(row) && (kCashWords.in(csv::line_text(row.cells)) || is_currency(symbol));
+}
+
 /// Whether the line would mean the same in anybody's portfolio.
 bool suits_wording(Draft& draft, std::size_t index, const Rule& rule) {
   const RowReading& use = draft.reading->rows[index];
   const Row& row = draft.sheet.rows[index];
   if (!use.place.table) return true;
-  const bool is_like_cash =
-      has_number(row) && (kCashWords.in(csv::line_text(row.cells)) ||
-                          is_currency(row.cell(draft.table_of(use).find(Role::kSymbol))));
+  const bool is_like_cash = looks_like_cash(draft, index);
   switch (rule.effect) {
     case Effect::kCash:
       return (is_like_cash || !use.identity || !is_listed(draft, index)) &&
@@ -53,6 +57,10 @@ bool suits_wording(Draft& draft, std::size_t index, const Rule& rule) {
     case Effect::kTimes:
       return use.identity && use.holding &&
              !doubt_of_multiplier(draft.reading->holdings[*use.holding], row, use, draft.market).empty();
+    // Any other such title may be a subtitle, which means something else in another section.
+    case Effect::kMinusBelow:
+    case Effect::kSkipBelow:
+      return heads_shorts(row.cells.front()) || kTradeWords.are(row.cells.front());
     default:
       if (use.identity) return rule.effect == Effect::kSkip && !is_like_cash && is_trailer(draft, index);
       // A balance of another day is told apart by its wording.
@@ -61,8 +69,37 @@ bool suits_wording(Draft& draft, std::size_t index, const Rule& rule) {
 }
 
 void forget_own_rule(Draft& draft, const RowReading& use) {
-  draft.layout.rows.erase(use.own_key());
-  if (!use.shares_wording) draft.layout.rows.erase(use.own_key().with_any_amount());
+  for (const RowIdentity& key : own_keys_of(use)) draft.layout.rows.erase(key);
+}
+
+/// A confirmed choice on this line that no longer holds, since the titles or the quantities around it have
+/// changed.
+const Rule* lapsed_rule_of(const Draft& draft, const RowReading& use) {
+  const RowIdentity& key = use.own_key();
+  const auto& rows = draft.base.rows;
+  for (auto saved = rows.lower_bound({key.symbol, key.wording});
+       saved != rows.end() && saved->first.symbol == key.symbol && saved->first.wording == key.wording;
+       ++saved) {
+    const RowIdentity& row = saved->first;
+    const bool is_same_row =
+        row.quantity.empty() || (row.quantity == key.quantity && row.earlier == key.earlier);
+    if (use.is_title || (is_same_row && row.portfolio == key.portfolio)) return &saved->second;
+  }
+  return nullptr;
+}
+
+/// A title in a section may end it or belong to it, and its wording does not say which.
+void reconcile_title(Draft& draft, std::size_t index, Rule rule) {
+  const RowReading& use = draft.reading->rows[index];
+  const bool is_answered = draft.used.contains(draft.line_id(index));
+  if (use.has_own_rule && !rule.open && !is_answered) return;
+  rule.open = !is_answered;
+  // Here skip means a subtitle, which is not what it meant where this title ended a section.
+  if (use.may_be_subtitle && rule.effect == Effect::kSkip &&
+      own_rule_of(draft.base, use) == draft.base.rows.end() &&
+      (kBuyWords.in(use.line_key) || lapsed_rule_of(draft, use) != nullptr))
+    rule = {.effect = Effect::kCountBelow, .open = true};
+  set_own_rule(draft, index, {rule, "are the rows below it short, left out or counted?"});
 }
 
 bool is_same_choice(const Rule& one, const Rule& other) { return one.text() == other.text(); }
@@ -75,12 +112,24 @@ const Rule* rule_of(const Layout& layout, const RowReading& use) {
   return line == layout.lines.end() ? nullptr : &line->second;
 }
 
+bool is_line_of_cash(const Layout& layout, const RowReading& use) {
+  const Rule* rule = rule_of(layout, use);
+  return rule != nullptr && (rule->effect == Effect::kCash || rule->effect == Effect::kOwed);
+}
+
 void set_own_rule(Draft& draft, std::size_t index, const Guess& guess) {
   const RowReading& use = draft.reading->rows[index];
   const bool is_amount = !use.identity || guess.rule.effect == Effect::kCash;
   forget_own_rule(draft, use);
-  draft.layout.rows[is_amount && !use.shares_wording ? use.own_key().with_any_amount() : use.own_key()] =
-      guess.rule;
+  const RowIdentity key = is_amount && !use.shares_wording ? use.own_key().with_any_amount() : use.own_key();
+  // Two portfolios may have the same symbols. Only a choice that changes no amount can safely hold for both.
+  const bool changes_amount = use.identity ? guess.rule.effect != Effect::kCount
+                                           : guess.rule.holds_something() || looks_like_cash(draft, index);
+  const bool needs_others = changes_amount || std::ranges::any_of(draft.base.rows, [&](const auto& saved) {
+                              return saved.first.portfolio == key.portfolio &&
+                                     saved.first.subject() == key.subject() && !saved.first.others.empty();
+                            });
+  draft.layout.rows[needs_others ? key : key.with_any_others()] = guess.rule;
   if (!guess.why.empty()) draft.reasons[draft.line_id(index)] = guess.why;
 }
 
@@ -95,16 +144,17 @@ void set_rule(Draft& draft, std::size_t index, const Guess& guess) {
 void forget_changed_rows(Draft& draft) {
   if (draft.layout.rows.empty()) return;
   std::set<RowIdentity> met;
-  std::set<std::string_view> subjects;
+  std::map<std::string_view, std::string_view> others;  // By subject.
   for (const RowReading& use : draft.reading->rows) {
     if (use.place.is_header) continue;
-    subjects.insert(use.own_key().subject());
+    others.emplace(use.own_key().subject(), use.own_key().others);
     if (use.has_own_rule) met.insert(own_rule_of(draft.layout, use)->first);
   }
   std::erase_if(draft.layout.rows, [&](const auto& entry) {
     const RowIdentity& row = entry.first;
-    return (row.portfolio.empty() || row.portfolio == draft.reading->portfolio) &&
-           subjects.contains(row.subject()) && !met.contains(row);
+    const auto present = others.find(row.subject());
+    return (row.portfolio.empty() || row.portfolio == draft.reading->portfolio) && present != others.end() &&
+           (row.others.empty() || row.others == present->second) && !met.contains(row);
   });
 }
 
@@ -112,6 +162,8 @@ void reopen_choices(Draft& draft) {
   const auto reopen = [&](std::size_t index, const char* why) {
     const RowReading& use = draft.reading->rows[index];
     const Rule* old = rule_of(draft.layout, use);
+    const bool is_subtitle = use.is_title && index > 0 && draft.reading->rows[index - 1].is_title;
+    if (const Rule* lapsed = lapsed_rule_of(draft, use); lapsed != nullptr && !is_subtitle) old = lapsed;
     Rule rule = old != nullptr ? *old : Rule{use.identity ? Effect::kCount : Effect::kUnclear};
     rule.open = true;
     // To count it overrules its checks, so one that fails must be seen.
@@ -162,7 +214,9 @@ void reconcile_rows(Draft& draft) {
     if (!use.is_ruled) continue;
     const Rule rule = *rule_of(draft.layout, use);
     const bool is_left_out = use.effect == Effect::kSkip && rule.holds_something();
-    if (rule.open && rule.effect == Effect::kCount && use.effect == Effect::kMinus) {
+    if (use.is_title && use.is_in_section) {
+      reconcile_title(draft, index, rule);
+    } else if (rule.open && rule.effect == Effect::kCount && use.effect == Effect::kMinus) {
       set_own_rule(draft, index, {{.effect = Effect::kMinus, .open = true}});
     } else if (is_left_out && draft.used.contains(draft.line_id(index))) {
       set_own_rule(draft, index, {rule});
@@ -172,6 +226,12 @@ void reconcile_rows(Draft& draft) {
       const bool is_open = !draft.used.contains(draft.line_id(index));
       set_own_rule(draft, index,
                    {{rule.effect, rule.argument, is_open}, "does the title above apply to this cash?"});
+    } else if (use.effect == Effect::kCash && use.may_be_left_out && (rule.open || !use.has_own_rule)) {
+      const bool is_open = !draft.used.contains(draft.line_id(index));
+      const bool is_filtered = is_open && !draft.choices.only.empty();
+      set_own_rule(draft, index,
+                   {is_filtered ? Rule{Effect::kSkip, "", true} : Rule{rule.effect, rule.argument, is_open},
+                    "securities that are marked as it is are left out. Is this cash?"});
     }
   }
 }

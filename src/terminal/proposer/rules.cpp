@@ -124,6 +124,8 @@ std::map<std::string, Guess> guess_values(const Column& column, const std::vecto
   return guesses;
 }
 
+bool heads_shorts(std::string_view title) { return kSellWords.in(title) && words_of(title).size() < 3; }
+
 std::optional<Guess> guess_line(const UnruledRow& line) {
   const std::string text = csv::line_text(line.row.cells);
   if (line.use.identity) return guess_holding(line, text);
@@ -134,8 +136,8 @@ std::optional<Guess> guess_line(const UnruledRow& line) {
     if (kTradeWords.are(text)) return open_guess(Effect::kSkipBelow, "are the rows below it held?");
     if (text.size() > kLongestTitle || (!kWarningWords.in(text) && !line.parts_holdings))
       return Guess{{Effect::kSkip}};
-    const bool heads_shorts = kSellWords.in(text) && words_of(text).size() < 3 && !has_number(line.row);
-    return open_guess(heads_shorts ? Effect::kMinusBelow : Effect::kSkip, "it may change what the rows mean");
+    return open_guess(heads_shorts(text) && line.use.is_title ? Effect::kMinusBelow : Effect::kSkip,
+                      "it may change what the rows mean");
   }
   if (kTotalWords.in(text) && (line.use.place.table || (!kGainWords.in(text) && !kCostWords.in(text)))) {
     const bool needs_rates = line.has_several_currencies && line.table.find(Role::kValue);

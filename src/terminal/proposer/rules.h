@@ -30,6 +30,9 @@ struct UnruledRow {
   bool parts_holdings = false;     ///< It is below a header, and there are holdings below it.
 };
 
+/// Whether a title says in its own words that the rows below are short.
+bool heads_shorts(std::string_view title);
+
 /// Nothing for a holding.
 std::optional<Guess> guess_line(const UnruledRow& line);
 

@@ -56,6 +56,11 @@ std::string currency_of_mark(std::string_view mark) {
   return std::string(is_currency(mark) ? mark : "");
 }
 
+bool is_reserved_symbol(std::string_view symbol) {
+  const std::string code = currency_code(symbol);
+  return code == "CASH" || code == "TOTAL" || code == "SUM" || is_currency(code);
+}
+
 bool is_same_currency(std::string_view stated, std::string_view code) {
   if (stated == "$") return code.ends_with('D') || code == "MXN";
   return currency_code(stated) == currency_code(code);
@@ -89,6 +94,12 @@ std::optional<Amount> any_number_in(std::string_view cell) {
   if (!figure || (!figure->unit.empty() && figure->unit != "%" && currency_of_mark(figure->unit).empty()))
     return {};
   return std::move(figure->amount);
+}
+
+bool reads_two_ways(std::string_view cell) {
+  const std::optional<Figure> by_point = figure_in(cell, '.');
+  const std::optional<Figure> by_comma = figure_in(cell, ',');
+  return by_point && by_comma && by_point->amount != by_comma->amount;
 }
 
 bool has_number(const Row& row) {

@@ -23,6 +23,8 @@ double units_per_dollar(std::string_view code);
 inline bool is_currency(std::string_view code) { return units_per_dollar(code) > 0; }
 /// The code for a code or a sign, "$" for a dollar with no country, and otherwise nothing.
 std::string currency_of_mark(std::string_view mark);
+/// Whether it is CASH, TOTAL, SUM or a currency's code, which are seldom tickers.
+bool is_reserved_symbol(std::string_view symbol);
 /// `stated` may be "$".
 bool is_same_currency(std::string_view stated, std::string_view code);
 
@@ -34,6 +36,8 @@ struct Figure {
 std::optional<Figure> figure_in(std::string_view cell, char decimal_mark);
 /// Under either decimal mark, and with no unit but a currency or a percent sign.
 std::optional<Amount> any_number_in(std::string_view cell);
+/// Whether the two decimal marks make two numbers of it, as of 1.500.
+bool reads_two_ways(std::string_view cell);
 bool has_number(const Row& row);
 /// Empty, or only dashes.
 bool is_blank(std::string_view cell);

@@ -42,14 +42,16 @@ bool may_be_rate(double rate, std::string_view from, std::string_view to) {
          (worth < kMostApart || (!is_currency(to) && !is_within(rate / 100, 1.0001)));
 }
 
-/// Whether two cells could be one number, such as 1,200, that its separator has split.
-bool may_be_one_number(std::string_view first, std::string_view second) {
-  const auto digits = [](std::string_view cell) {
-    return std::min(cell.find_first_not_of("0123456789"), cell.size());
-  };
-  if (first.starts_with('-')) first.remove_prefix(1);
-  return !first.empty() && first.size() <= 3 && digits(first) == first.size() && digits(second) == 3 &&
-         (second.size() == 3 || second[3] == '.' || second[3] == ' ');
+/// Whether this cell and the next could be one number, such as 1,200 or 1,25,000, that its commas have split.
+bool may_go_on(const Row& row, std::size_t column, char decimal_mark) {
+  std::string joined(row.cell(column));
+  const char mark = reads_two_ways(joined) ? ',' : decimal_mark;
+  for (const std::string_view next : {row.cell(column + 1), row.cell(column + 2)}) {
+    if (joined.empty() || next.find_first_of("0123456789") != 0) return false;
+    const std::optional<Figure> figure = figure_in(joined.append(",").append(next), mark);
+    if (figure && figure->unit != "%") return true;
+  }
+  return false;
 }
 
 class Checker {
@@ -64,6 +66,7 @@ class Checker {
       if (line.holding.doubt.empty()) line.holding.doubt = doubt_of(line);
       if (line.quote.listed) check_name(line);
     });
+    check_unnamed_rates();
     check_pasted_twice();
     check_totals();
   }
@@ -135,28 +138,65 @@ class Checker {
     for (auto& [currency, rates] : rates_) std::ranges::sort(rates);
   }
 
-  /// Lines of cash often have a width of their own, so the cell of the amount is what is judged.
-  [[nodiscard]] std::string_view doubt_of_cash_cells(std::size_t index, const Amount& amount) const {
+  /// Only a line break, or the quote that closes a label's amount, shows that a short row is whole.
+  [[nodiscard]] bool is_cut_cash(std::size_t index, const Table& table) const {
     const Row& row = sheet_.rows[index];
-    const std::optional<std::size_t> table = reading_.rows[index].place.table;
-    const std::size_t columns = table ? layout_.tables[*table].columns.size() : 0;
-    const auto has = [&](Role role) {
-      return table && any_number_in(row.cell(layout_.tables[*table].find(role)));
+    return index + 1 == sheet_.rows.size() && !sheet_.ends_in_break && row.width < table.columns.size() &&
+           !(sheet_.ends_in_quote && row.width == 2);
+  }
+
+  /// Lines of cash often have a width of their own, so the cells beside the amount are what is judged.
+  [[nodiscard]] bool is_split_cash(const Row& row, const Table& table, std::size_t column) const {
+    if (sheet_.separator != ',') return false;
+    const auto goes_on = [&](std::size_t from) {
+      const bool spills =
+          from + 1 >= table.columns.size() || (table.has_header() && table.columns[from + 1].header.empty());
+      return may_go_on(row, from, '.') || (spills && may_go_on(row, from, ','));
     };
-    const bool has_two_figures = has(Role::kQuantity) && (has(Role::kValue) || has(Role::kConvertedValue));
-    const bool may_be_cut = index + 1 == sheet_.rows.size() && !sheet_.ends_in_break && row.width < columns;
+    const bool is_in_step = row.width == table.columns.size() && table.find(Role::kName) != column - 1;
+    return goes_on(column) || (column > 0 && !is_in_step && goes_on(column - 1));
+  }
+
+  /// Money has no three decimals, unless the other figures of its column have as many.
+  [[nodiscard]] bool has_odd_decimals(std::string_view cell, std::size_t column) {
+    if (cell.find(reading_.decimal_mark) == std::string::npos || !reads_two_ways(cell)) return false;
+    const auto has_as_many = [&](const Row& row) {
+      const std::string_view other = row.cell(column);
+      const std::size_t mark = other.find(reading_.decimal_mark);
+      return mark != std::string::npos && figure_in(other, reading_.decimal_mark) &&
+             other.find_last_of("0123456789") > mark + 2;
+    };
+    const auto [fine, is_new] = fine_figures_.try_emplace(column);
+    if (is_new) fine->second = std::ranges::count_if(sheet_.rows, has_as_many);
+    return !reading_.shows_mark || fine->second < 2;
+  }
+
+  std::string_view doubt_of_cash_cells(std::size_t index, const Amount& amount) {
+    static const Table kNone;
+    const Row& row = sheet_.rows[index];
+    const RowReading& use = reading_.rows[index];
+    const Table& table = use.place.table ? layout_.tables[*use.place.table] : kNone;
+    if (is_cut_cash(index, table))
+      return "the file may be cut in this row: if it is whole, end it with a line break";
+    std::vector<std::size_t> columns;
     for (std::size_t column = 0; column < row.cells.size(); ++column) {
-      const std::string_view cell = row.cell(column);
-      const std::optional<Figure> figure = figure_in(cell, reading_.decimal_mark);
-      if (!figure || (figure->amount != amount && -figure->amount != amount)) continue;
-      if (may_be_cut && column + 1 == row.width) return kCutRow;
-      const std::string_view next = row.cell(column + 1);
-      const bool is_stated_twice =
-          row.width <= columns && (has_two_figures || any_number_in(next) == figure->amount);
-      if (sheet_.separator == ',' && !is_stated_twice &&
-          may_be_one_number(cell.substr(cell.find_first_of("0123456789")), next))
-        return "its amount may go on in the next cell: quote it, or write it with its decimals";
+      const std::optional<Figure> figure = figure_in(row.cell(column), reading_.decimal_mark);
+      if (figure && (figure->amount == amount || -figure->amount == amount)) columns.push_back(column);
     }
+    const auto has = [&](Role role) { return any_number_in(row.cell(table.find(role))).has_value(); };
+    const bool has_rate =
+        has(Role::kQuantity) && (has(Role::kConvertedValue) || (use.price && has(Role::kValue)));
+    const bool is_stated_twice = row.width <= table.columns.size() && (columns.size() > 1 || has_rate);
+    for (const std::size_t column : columns) {
+      if (!is_stated_twice && is_split_cash(row, table, column))
+        return "a comma may have split its amount: quote it, or write it with its decimals";
+    }
+    if (columns.size() != 1 || has_rate || !has_odd_decimals(row.cell(columns[0]), columns[0])) return {};
+    if (reading_.shows_mark) return "its amount has three decimals, or is it thousands? Write it with two";
+    if (layout_.decimal_mark == 0 || layout_.separator != sheet_.separator)
+      reading_.news.push_back(
+          {News::Kind::kDecimalMark, index,
+           fmt::format("Line {}: the cash can be read with either decimal mark.", row.line)});
     return {};
   }
 
@@ -184,7 +224,10 @@ class Checker {
                          line.quote.multiplier ? line.quote.multiplier->text() : "1");
     }
     if (line.is_in_other_currency() && !line.use.is_aliased && !line.use.is_exempt)
-      return fmt::format("in {}, not {}: give an alias", line.quote.currency, line.currency);
+      return fmt::format("in {}, not {}: give an alias{}", line.quote.currency, line.currency,
+                         line.cell(Role::kCurrency).empty() && !line.cell(Role::kValue).empty()
+                             ? ", or choose 'converted value' if only its value is in that currency"
+                             : "");
     if (unchecked_currencies_.size() > 1 && line.quote.currency.empty())
       return "the file has several currencies, and the feed does not say which its prices are in";
     const std::string doubt = doubt_of_figures(line);
@@ -204,14 +247,43 @@ class Checker {
     return stated == "GBX" && table.find(Role::kPriceInHundredths) ? "GBP" : stated;
   }
 
+  /// That of the converted values, if the layout names it or some lines need no rate.
+  [[nodiscard]] std::string base_currency(const Table& table) const {
+    std::string base = table.columns[table.find(Role::kConvertedValue).value()].currency;
+    for (const auto& [currency, rates] : rates_) {
+      if (base.empty() && is_within(rates[rates.size() / 2], 1.03)) base = currency;
+    }
+    return base;
+  }
+
+  /// In a currency with no name, any multiplier could pass for a rate. So the rate is held against the one
+  /// that was confirmed.
+  void check_unnamed_rates() {
+    std::set<std::pair<std::size_t, std::string>> met;
+    for_each_line([&](const Line& line) {
+      if (!line.holding.doubt.empty() || !line.is_converted() || !line.misfit()) return;
+      const std::size_t table = line.use.place.table.value();
+      const std::string& currency = line.price_currency();
+      if (!met.emplace(table, currency).second || !base_currency(line.table).empty()) return;
+      if (!currency.empty() && !is_currency(currency_code(currency))) return;
+      const std::vector<double>& rates = rates_.at(currency);
+      const double per_dollar = std::abs(rates[rates.size() / 2]) / rough_rate(currency, "USD");
+      const double confirmed = line.table.columns[line.table.find(Role::kConvertedValue).value()].per_dollar;
+      if (confirmed > 0 ? is_within(per_dollar / confirmed, kMostFall) : is_within(per_dollar, kMostFall))
+        return;
+      if (reading_.per_dollar.emplace(table, per_dollar).second)
+        reading_.news.push_back(
+            {News::Kind::kRate, line.index,
+             fmt::format("Line {}: its value is in a currency of about {:.3g} to the dollar.", line.row.line,
+                         per_dollar)});
+    });
+  }
+
   /// A line that is alone in its currency has nothing but the rough rate to bear its own out.
   void take_out_rate(const Line& line, double& misfit) {
     const std::vector<double>& rates = rates_[line.price_currency()];
     const double rate = std::abs(rates[rates.size() / 2]);
-    std::string target = line.table.columns[line.table.find(Role::kConvertedValue).value()].currency;
-    for (const auto& [currency, others] : rates_) {
-      if (target.empty() && is_within(others[others.size() / 2], 1.03)) target = currency;
-    }
+    const std::string target = base_currency(line.table);
     const double worth = rate / rough_rate(line.price_currency(), target);
     // Where nothing names the target, lines in two currencies bear each other out.
     const auto agrees = [&](const auto& other) {
@@ -220,9 +292,10 @@ class Checker {
              is_within(rate / others[others.size() / 2] / rough_rate(line.price_currency(), currency),
                        kMostApartAlone);
     };
-    const bool is_rate =
-        may_be_rate(rate, line.price_currency(), target) &&
-        (rates.size() > 1 || is_within(worth, kMostApartAlone) || std::ranges::any_of(rates_, agrees));
+    const bool is_rate = may_be_rate(rate, line.price_currency(), target) &&
+                         ((rates.size() > 1 &&
+                           (!target.empty() || rates_.size() == 1 || !is_currency(line.price_currency()))) ||
+                          is_within(worth, kMostApartAlone) || std::ranges::any_of(rates_, agrees));
     if (is_rate) misfit /= rate;
     line.use.shows_multiplier = !is_rate || is_within(worth, kMostApart);
   }
@@ -262,7 +335,7 @@ class Checker {
     const std::optional<std::size_t> column = line.table.find(Role::kQuantity);
     if (!column || sheet_.separator != ',' || line.use.shows_multiplier) return false;
     const std::string_view next = line.row.cell(*column + 1);
-    return (is_wider || next.starts_with('0')) && may_be_one_number(line.row.cell(column), next);
+    return (is_wider || next.starts_with('0')) && may_go_on(line.row, *column, '.');
   }
 
   [[nodiscard]] std::string doubt_of_width(const Line& line) const {
@@ -357,10 +430,22 @@ class Checker {
                 figure, index, [](const RowReading&) { return 1.0; }, false));
   }
 
+  /// Whether it gives the total just above it again, in another currency.
+  [[nodiscard]] bool restates_total(std::size_t index) const {
+    const RowReading& total = reading_.rows[index];
+    if (index == 0 || !total.place.table || !total.value) return false;
+    const RowReading& above = reading_.rows[index - 1];
+    const std::string from = stated_currency(sheet_.rows[index - 1], layout_.tables[*total.place.table]);
+    const std::string to = stated_currency(sheet_.rows[index], layout_.tables[*total.place.table]);
+    return above.effect == Effect::kTotal && above.value && !from.empty() && !to.empty() && from != to &&
+           may_be_rate(*total.value / *above.value, from, to);
+  }
+
   void check_totals() {
     std::size_t failed = 0;
     for (std::size_t index = 0; index < reading_.rows.size() && failed < kMostFailedTotals; ++index) {
-      if (reading_.rows[index].effect != Effect::kTotal || total_holds(index)) continue;
+      if (reading_.rows[index].effect != Effect::kTotal || restates_total(index) || total_holds(index))
+        continue;
       ++failed;
       reading_.rows[index].holding = reading_.holdings.size();
       reading_.holdings.push_back(
@@ -378,6 +463,7 @@ class Checker {
   std::map<std::string, std::vector<double>>
       rates_;  ///< That converted values imply, by the price's currency.
   std::set<std::string> unchecked_currencies_;
+  std::map<std::size_t, std::ptrdiff_t> fine_figures_;  ///< How many in each column have over two decimals.
   std::map<const Table*, std::map<std::size_t, std::size_t>> widths_;  ///< How many holdings have each.
 };
 

@@ -14,7 +14,7 @@ namespace kestrel::valuation {
 namespace {
 
 constexpr auto kEffectNames = std::to_array<std::string_view>(
-    {"count", "minus", "skip", "cash", "total", "times", "owed", "minus below", "skip below"});
+    {"count", "minus", "skip", "cash", "total", "times", "owed", "minus below", "skip below", "count below"});
 
 }  // namespace
 
@@ -29,6 +29,13 @@ bool Rule::holds_something() const {
   return effect == kCount || effect == kMinus || effect == kTimes || effect == kCash || effect == kOwed;
 }
 
+std::optional<Effect> Rule::effect_below() const {
+  using enum Effect;
+  if (effect == kMinusBelow) return kMinus;
+  if (effect == kSkipBelow) return kSkip;
+  return effect == kCountBelow ? std::optional(kCount) : std::nullopt;
+}
+
 Rule parse_rule(std::string_view text) {
   const std::string_view argument = text.substr(std::min(text.find(' '), text.size() - 1) + 1);
   const auto is_letter = [](char byte) { return (byte | ' ') >= 'a' && (byte | ' ') <= 'z'; };
@@ -40,9 +47,9 @@ Rule parse_rule(std::string_view text) {
   const auto* name = std::ranges::find(kEffectNames, text);
   if (name != kEffectNames.end() && text != "times")
     return {static_cast<Effect>(name - kEffectNames.begin())};
-  throw InputError(
-      in_quotes(text) +
-      " is not one of: count, minus, skip, cash USD, owed USD, total, times 100, minus below, skip below");
+  throw InputError(in_quotes(text) +
+                   " is not one of: count, minus, skip, cash USD, owed USD, total, times 100, minus below, "
+                   "skip below, count below");
 }
 
 Role parse_role(std::string_view text) {

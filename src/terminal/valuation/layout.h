@@ -37,6 +37,7 @@ enum class Effect : std::uint8_t {
   kOwed,        ///< Cash whose positive amount becomes negative.
   kMinusBelow,  ///< Of a title, on the rows up to the next one.
   kSkipBelow,
+  kCountBelow,
   kUnclear,  ///< Only in a proposal.
 };
 
@@ -49,6 +50,8 @@ struct Rule {
   [[nodiscard]] std::string text() const;
   /// Whether its row adds to the total or takes from it.
   [[nodiscard]] bool holds_something() const;
+  /// What it does to the rows below, if it is a title's.
+  [[nodiscard]] std::optional<Effect> effect_below() const;
   bool operator==(const Rule&) const = default;
 };
 using Rules = std::map<std::string, Rule, std::less<>>;
@@ -63,6 +66,8 @@ struct Column {
   Role role = Role::kListed;
   Rules values;          ///< By folded cell or by shape. In a column of quantities, by unit.
   std::string currency;  ///< Of converted values, if it is known.
+  double per_dollar =
+      0;  ///< If it is not, roughly how many of their units made a dollar when they were confirmed.
   bool open = false;
 
   [[nodiscard]] bool counts() const { return role == Role::kQuantity || role == Role::kSubtract; }
@@ -86,10 +91,14 @@ struct RowIdentity {
   std::string wording;
   std::string quantity;      ///< With no symbol, the whole line. Empty for any amount.
   std::int64_t earlier = 0;  ///< Rows of the file that are the same in these.
-  std::string portfolio;     ///< The fingerprint of the file's symbols.
+  std::string portfolio;     ///< The fingerprint of the file's symbols, or for a title of the titles above.
+  std::string others;        ///< That of the other rows' quantities. Empty for any.
 
   [[nodiscard]] const std::string& subject() const { return symbol.empty() ? wording : symbol; }
-  [[nodiscard]] RowIdentity with_any_amount() const { return {symbol, wording, "", 0, portfolio}; }
+  [[nodiscard]] RowIdentity with_any_amount() const { return {symbol, wording, "", 0, portfolio, others}; }
+  [[nodiscard]] RowIdentity with_any_others() const {
+    return {symbol, wording, quantity, earlier, portfolio};
+  }
   auto operator<=>(const RowIdentity&) const = default;
 };
 

@@ -32,6 +32,7 @@ std::string toml_column(const Column& column) {
   if (column.role != Role::kListed || column.open)
     text += ", is = " + toml_string(column.open ? "?" : name_of(column.role));
   if (!column.currency.empty()) text += ", currency = " + toml_string(column.currency);
+  if (column.per_dollar > 0) text += fmt::format(", per_dollar = {:.3g}", column.per_dollar);
   std::vector<std::string> values;
   for (const auto& [value, rule] : column.values)
     values.push_back(toml_string(value) + " = " + toml_rule(rule));
@@ -95,10 +96,11 @@ std::set<std::string> folded_texts_at(const toml::node* node) {
 Table table_from(const toml::node& node) {
   Table table;
   for (const toml::node& item : list_at(with_only(&node, {"columns"}).get("columns"))) {
-    const toml::table& column = with_only(&item, {"header", "is", "values", "currency"});
+    const toml::table& column = with_only(&item, {"header", "is", "values", "currency", "per_dollar"});
     table.columns.push_back({text_at(column.get("header")),
                              column.contains("is") ? choice_at(column.get("is"), parse_role) : Role::kListed,
-                             rules_at(column.get("values")), text_at(column.get("currency"))});
+                             rules_at(column.get("values")), text_at(column.get("currency")),
+                             column["per_dollar"].value_or(0.0)});
   }
   return table;
 }
@@ -131,9 +133,10 @@ std::string to_toml(const Layout& layout) {
   }
   for (const auto& [row, rule] : layout.rows) {
     text += fmt::format(
-        "\n[[rows]]\nsymbol = {}\nwording = {}\nquantity = {}\nearlier = {}\nportfolio = {}\nis = {}\n",
+        "\n[[rows]]\nsymbol = {}\nwording = {}\nquantity = {}\nearlier = {}\nportfolio = {}\nothers = {}\nis "
+        "= {}\n",
         toml_string(row.symbol), toml_string(row.wording), toml_string(row.quantity), row.earlier,
-        toml_string(row.portfolio), toml_rule(rule));
+        toml_string(row.portfolio), toml_string(row.others), toml_rule(rule));
   }
   const auto add_section = [&](std::string_view name, const auto& entries, const auto& spell) {
     if (!entries.empty()) text += fmt::format("\n[{}]\n", name);
@@ -162,9 +165,9 @@ Layout parse_layout(std::string_view toml) try {
   for (const toml::node& table : list_at(file.get("tables"))) layout.tables.push_back(table_from(table));
   for (const toml::node& item : list_at(file.get("rows"))) {
     const toml::table& row =
-        with_only(&item, {"symbol", "wording", "quantity", "earlier", "portfolio", "is"});
+        with_only(&item, {"symbol", "wording", "quantity", "earlier", "portfolio", "others", "is"});
     layout.rows[{text_at(row.get("symbol")), text_at(row.get("wording")), text_at(row.get("quantity")),
-                 row["earlier"].value_or(0), text_at(row.get("portfolio"))}] =
+                 row["earlier"].value_or(0), text_at(row.get("portfolio")), text_at(row.get("others"))}] =
         choice_at(row.get("is"), parse_rule);
   }
   for (const auto& [spelling, key] : table_at(file.get("aliases")))

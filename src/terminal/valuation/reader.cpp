@@ -1,6 +1,7 @@
 #include "terminal/valuation/reader.h"
 
 #include <fmt/format.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <unordered_set>
@@ -26,8 +27,9 @@ struct Verdict {
   Amount factor = Amount(Decimal{1, 0});
   bool is_minus = false;
   bool has_factor = false;
-  bool has_two_factors = false;          ///< They may be one multiplier that was given twice.
-  bool has_rule_for_securities = false;  ///< A value has a rule that may not be meant for cash.
+  bool has_two_factors = false;    ///< They may be one multiplier that was given twice.
+  bool has_listed_factor = false;  ///< It may be one of prices, and not meant for cash.
+  bool may_be_left_out = false;
 
   [[nodiscard]] bool counts() const { return effect == Effect::kCount || effect == Effect::kMinus; }
   [[nodiscard]] bool is_cash() const { return effect == Effect::kCash || effect == Effect::kOwed; }
@@ -51,15 +53,14 @@ struct Verdict {
     has_factor = had_factor;
   }
 
-  /// An account that is left out takes its cash with it. A blank or a kind of figure names no account, and a
-  /// factor may be one of prices.
+  /// An account that is left out takes its cash with it. A blank or a kind of figure names no account.
   void apply_listed(const Rule& rule, std::string_view value) {
     has_two_factors = has_two_factors || (rule.effect == Effect::kTimes && has_factor);
     apply(rule);
-    has_rule_for_securities = has_rule_for_securities || rule.effect == Effect::kTimes;
-    if (rule.effect != Effect::kSkip || !is_cash() || value == kBlank || is_blank(value)) return;
-    if (value.starts_with('<') || shape_of(value) == kZero) {
-      has_rule_for_securities = true;
+    has_listed_factor = has_listed_factor || rule.effect == Effect::kTimes;
+    if (rule.effect != Effect::kSkip || !is_cash()) return;
+    if (value.starts_with('<') || is_blank(value) || shape_of(value) == kZero) {
+      may_be_left_out = true;
     } else {
       effect = Effect::kSkip;
     }
@@ -97,6 +98,7 @@ class Reader {
       if (!use.place.is_header) identify(use);
     }
     identify_portfolio();
+    identify_titles();
     for (index_ = 0; index_ < places.size(); ++index_) {
       enter_table();
       if (!places[index_].is_header) {
@@ -105,7 +107,7 @@ class Reader {
         tell(News::Kind::kRepeatedTable, "the header comes again, so the rows below may repeat those above");
       }
       if (index_ == mark.unclear_row)
-        tell(News::Kind::kFile, "a quantity can be read with either decimal mark");
+        tell(News::Kind::kDecimalMark, "a quantity can be read with either decimal mark");
     }
     if (std::cmp_greater(std::ranges::count(reading_.holdings, true, &Holding::has_quantity), kMaxHoldings))
       throw InputError(fmt::format("the file passes {} holdings", kMaxHoldings));
@@ -178,17 +180,43 @@ class Reader {
     if (is_of_another_day(use.line_key)) use.line_key.insert(0, kAnotherDay);
   }
 
+  /// Cash and totals change from day to day, so they tell no portfolio from another.
+  static std::uint32_t hash_of_position(const RowReading& use) {
+    if (!use.identity || std::ranges::any_of(words_of(use.identity->symbol), is_reserved_symbol)) return 0;
+    const std::string position = use.identity->symbol + "\n" + use.identity->quantity;
+    return XXH32(position.data(), position.size(), 0);
+  }
+
   void identify_portfolio() {
+    std::uint32_t positions = 0;
     std::set<std::string_view> symbols;
     std::unordered_map<std::string_view, std::size_t> wordings;
     for (const RowReading& use : reading_.rows) {
       if (use.identity) symbols.insert(use.identity->symbol);
+      positions += hash_of_position(use);
       ++wordings[use.own_key().wording];
     }
     reading_.portfolio = fingerprint(fmt::to_string(fmt::join(symbols, "\n")));
     for (RowReading& use : reading_.rows) {
-      (use.identity ? *use.identity : use.line_identity).portfolio = reading_.portfolio;
-      use.shares_wording = wordings[use.own_key().wording] > 1;
+      RowIdentity& key = use.identity ? *use.identity : use.line_identity;
+      key.portfolio = reading_.portfolio;
+      key.others = fmt::format("{:08x}", positions - hash_of_position(use));
+      use.shares_wording = wordings[key.wording] > 1;
+    }
+  }
+
+  /// What a title means depends on the titles above it, and on which of them have holdings.
+  void identify_titles() {
+    std::string outline;
+    for (std::size_t index = 0; index < reading_.rows.size(); ++index) {
+      RowReading& use = reading_.rows[index];
+      if (use.identity) end_of_holdings_ = index + 1;
+      if (use.identity && !outline.ends_with('\n')) outline += '\n';
+      use.is_title = !use.identity && !use.place.is_header && !has_number(sheet_.rows[index]);
+      if (!use.is_title) continue;
+      outline = fingerprint(outline.append(use.line_identity.wording));
+      use.line_identity.portfolio = outline;
+      use.line_identity.others.clear();
     }
   }
 
@@ -246,11 +274,13 @@ class Reader {
     use.is_ruled = rule != nullptr;
     Verdict verdict;
     if (rule != nullptr) verdict.apply(*rule);
-    if (rule != nullptr && !use.identity && take_title(verdict.effect)) return;
+    use.is_in_section = section_ != Effect::kCount && (!use.is_title || index_ < end_of_holdings_);
+    use.may_be_subtitle = use.is_title && use.is_in_section && !section_has_rows_;
+    if (rule != nullptr && !use.identity && take_title(*rule, use)) return;
     if (rule == nullptr && !holds_symbols && fits_skipped_table()) return;
     const std::vector<std::string> unlisted =
         holds_symbols ? apply_values(use, verdict) : std::vector<std::string>();
-    use.is_in_section = section_ != Effect::kCount;
+    use.may_be_left_out = verdict.may_be_left_out;
     if (section_ == Effect::kSkip && use.identity) verdict.effect = Effect::kSkip;
     if (use.identity && verdict.counts()) verdict.apply({section_});
     const bool is_contradicted = (rule != nullptr && use.has_own_rule && verdict.contradicts(*rule)) ||
@@ -264,23 +294,19 @@ class Reader {
     if (verdict.counts()) {
       for (const std::string& what : unlisted) tell(News::Kind::kValue, what);
     }
-    use.effect = verdict.effect == Effect::kMinusBelow || verdict.effect == Effect::kSkipBelow
-                     ? Effect::kUnclear
-                     : verdict.effect;
+    use.effect = Rule{verdict.effect}.effect_below() ? Effect::kUnclear : verdict.effect;
     if (use.effect != Effect::kSkip && use.effect != Effect::kTotal) add_holding(use, verdict);
     if (is_contradicted) reading_.holdings.back().doubt = kConflictOfChoices;
   }
 
-  /// Says whether the row is one.
-  bool take_title(Effect effect) {
-    const bool opens_section = effect == Effect::kMinusBelow || effect == Effect::kSkipBelow;
-    if (opens_section || (effect == Effect::kSkip && section_has_rows_ && !has_number(row()))) {
-      section_ = effect == Effect::kMinusBelow ? Effect::kMinus
-                 : opens_section               ? Effect::kSkip
-                                               : Effect::kCount;
+  /// Says whether it opens a section.
+  bool take_title(const Rule& rule, const RowReading& use) {
+    const std::optional<Effect> below = rule.effect_below();
+    if (below || (rule.effect == Effect::kSkip && section_has_rows_ && use.is_title)) {
+      section_ = below.value_or(Effect::kCount);
       section_has_rows_ = false;
     }
-    return opens_section;
+    return below.has_value();
   }
 
   [[nodiscard]] std::optional<Figure> value_figure() const {
@@ -354,7 +380,7 @@ class Reader {
     if (verdict.is_minus && holding.quantity.positive()) holding.quantity = -holding.quantity;
     if (use.effect == Effect::kCash) {
       name_cash(holding, verdict.currency);
-      if (verdict.has_rule_for_securities) holding.doubt = kConflictOfChoices;
+      if (verdict.has_listed_factor) holding.doubt = kConflictOfChoices;
     } else if (use.effect == Effect::kUnclear) {
       holding.doubt = use.identity ? "it is not known what this line is"
                       : quantity   ? "no symbol"
@@ -365,6 +391,12 @@ class Reader {
     if (!holding.doubt.empty()) holding.kind = Holding::Kind::kUnclear;
   }
 
+  /// A figure under the prices can be an amount only where the line has no better column for it.
+  [[nodiscard]] bool has_price_of_cash(const RowReading& use, bool is_labelled) const {
+    const bool has_values = table_->find(Role::kValue) || table_->find(Role::kConvertedValue);
+    return use.price == 1 || (use.price && has_values && !is_labelled);
+  }
+
   std::optional<Amount> cash_amount(RowReading& use, Holding& holding) const {
     std::optional<Amount> amount = use.quantity;
     const std::optional<Figure> value = value_figure();
@@ -372,8 +404,8 @@ class Reader {
     // A label and its amount do not follow the table's columns.
     const bool is_labelled =
         row().width == 2 && table_->columns.size() > 2 && !any_number_in(row().cells.front());
-    // A figure in the column of prices is the amount only if the line has no other.
-    if (!amount) amount = only_number(is_labelled || use.price.has_value());
+    if (!amount && !has_price_of_cash(use, is_labelled))
+      amount = only_number(is_labelled || use.price.has_value());
     if (!amount && !use.price) amount = shifted_value();
     if (!amount) holding.doubt = "the amount of cash is unclear";
     if (amount && !use.value) use.value = amount->approximate();
@@ -410,7 +442,8 @@ class Reader {
     }
     std::set<std::string_view> changed;
     for (const auto& [key, rule] : layout_.rows) {
-      if (rule.effect != Effect::kCount && !met_rows_.contains(key) &&
+      const auto line = layout_.lines.find(key.wording);
+      if (rule != (line == layout_.lines.end() ? Rule() : line->second) && !met_rows_.contains(key) &&
           (key.portfolio == reading_.portfolio || !own.contains(key.subject())))
         changed.insert(key.subject());
     }
@@ -435,6 +468,7 @@ class Reader {
   std::vector<csv::LinePattern> patterns_;
   Reading reading_;
   std::size_t index_ = 0;
+  std::size_t end_of_holdings_ = 0;
   const Table* table_ = &kNoTable;
   Effect section_ = Effect::kCount;
   bool section_has_rows_ = false;
@@ -450,10 +484,19 @@ class Reader {
 
 }  // namespace
 
+std::vector<RowIdentity> own_keys_of(const RowReading& use) {
+  const RowIdentity& key = use.own_key();
+  if (use.shares_wording) return {key, key.with_any_others()};
+  return {key, key.with_any_amount(), key.with_any_others(), key.with_any_amount().with_any_others()};
+}
+
 std::map<RowIdentity, Rule>::const_iterator own_rule_of(const Layout& layout, const RowReading& use) {
-  const auto found = layout.rows.find(use.own_key());
-  if (found != layout.rows.end() || layout.rows.empty() || use.shares_wording) return found;
-  return layout.rows.find(use.own_key().with_any_amount());
+  const auto first = layout.rows.lower_bound({use.own_key().symbol});
+  if (first == layout.rows.end() || first->first.symbol != use.own_key().symbol) return layout.rows.end();
+  for (const RowIdentity& key : own_keys_of(use)) {
+    if (const auto found = layout.rows.find(key); found != layout.rows.end()) return found;
+  }
+  return layout.rows.end();
 }
 
 Reading read_by_layout(const Sheet& sheet, const Layout& layout, const Aliases& aliases, Market& market) {

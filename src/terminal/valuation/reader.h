@@ -18,9 +18,12 @@ struct RowReading {
   RowIdentity line_identity;            ///< If it has not.
   bool shares_wording = false;          ///< Another row has its key in the lines.
   bool is_in_section = false;           ///< Below a title that negates or skips holdings.
-  bool has_own_rule = false;            ///< The layout's rows have it.
-  bool is_ruled = false;                ///< The layout's lines or rows have it.
-  std::optional<std::size_t> holding;   ///< Its index among the holdings.
+  bool is_title = false;                ///< It has no figure.
+  bool may_be_subtitle = false;         ///< No holding parts it from the title of such a section.
+  bool may_be_left_out = false;  ///< Cash beside a blank, a dash or a kind of figure that skips securities.
+  bool has_own_rule = false;     ///< The layout's rows have it.
+  bool is_ruled = false;         ///< The layout's lines or rows have it.
+  std::optional<std::size_t> holding;  ///< Its index among the holdings.
 
   // For the checks.
   std::optional<Amount> quantity;  ///< As it is written.
@@ -35,6 +38,8 @@ struct RowReading {
   [[nodiscard]] const RowIdentity& own_key() const { return identity ? *identity : line_identity; }
 };
 
+/// The keys under which a layout may have a choice on this row, the narrowest first.
+std::vector<RowIdentity> own_keys_of(const RowReading& use);
 /// The choice that was made on this very row, or the end of the layout's rows.
 std::map<RowIdentity, Rule>::const_iterator own_rule_of(const Layout& layout, const RowReading& use);
 
@@ -47,6 +52,8 @@ struct News {
     kMissingLine,
     kRepeat,
     kRepeatedTable,
+    kDecimalMark,
+    kRate,
     kFile
   };
   Kind kind = Kind::kLine;
@@ -59,6 +66,8 @@ struct Reading {
   std::vector<Holding> holdings;
   std::vector<News> news;  ///< With none, the layout fits the file.
   std::string portfolio;   ///< The fingerprint of the file's symbols.
+  std::map<std::size_t, double>
+      per_dollar;  ///< By table, where nothing names the currency of its converted values.
   char decimal_mark = '.';
   bool shows_mark = false;  ///< So the layout's made no difference.
 };

@@ -40,6 +40,7 @@ Sheet read_sheet(csv::TextSource source) {
     total += piece.size();
     if (total > kMaxHoldingsBytes)
       throw InputError(fmt::format("the file passes {} bytes", kMaxHoldingsBytes));
+    if (!piece.empty()) sheet.ends_in_quote = piece.back() == '"';
     if (!piece.empty()) sheet.ends_in_break = piece.back() == '\n' || piece.back() == '\r';
     return piece;
   });

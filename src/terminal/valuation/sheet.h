@@ -30,7 +30,8 @@ struct Row {
 struct Sheet {
   std::vector<Row> rows;  ///< None is empty.
   char separator = ',';
-  bool ends_in_break = true;  ///< So its last row is whole.
+  bool ends_in_break = true;   ///< So its last row is whole.
+  bool ends_in_quote = false;  ///< So its last cell is.
 };
 
 /// From a symbol or a name in a holdings file to a key of the feed, or to "cash:" and a currency.

@@ -42,8 +42,7 @@ std::optional<Layout> standard_layout(const Sheet& sheet) {
   if (!table) return {};
   const auto is_reserved = [&](const Row& row) {
     if (&row != sheet.rows.data() && table->is_headed_by(row)) return true;
-    const std::string symbol = currency_code(row.cell(table->find(Role::kSymbol)));
-    return symbol == "CASH" || symbol == "TOTAL" || symbol == "SUM" || is_currency(symbol);
+    return is_reserved_symbol(row.cell(table->find(Role::kSymbol)));
   };
   if (std::ranges::any_of(sheet.rows, is_reserved)) return {};
   return Layout{.tables = {std::move(*table)}};

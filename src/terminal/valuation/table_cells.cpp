@@ -17,6 +17,14 @@ bool may_be_amount(const Row& row, const Table& table, std::size_t column) {
          (is_value && row.cell(table.find(Role::kQuantity)).find_first_of("123456789") == std::string::npos);
 }
 
+/// Amounts have many lengths, and the numbers of accounts have one.
+bool differs_in_length(const Sheet& sheet, std::size_t index, std::size_t column) {
+  return std::ranges::any_of(std::array{index - 1, index + 1}, [&](std::size_t other) {
+    const std::string_view cell = other < sheet.rows.size() ? sheet.rows[other].cell(column) : "";
+    return cell.size() != sheet.rows[index].cell(column).size() && any_number_in(cell);
+  });
+}
+
 }  // namespace
 
 std::vector<Place> places_in(const Sheet& sheet, const Layout& layout) {
@@ -41,7 +49,8 @@ DecimalMark decimal_mark_in(const Sheet& sheet, const Layout& layout, const std:
   std::size_t commas = 0;
   std::optional<std::size_t> unclear;
   std::optional<std::size_t> plain;
-  bool has_decimal_comma = false;
+  bool may_have_comma = false;
+  bool likely_has_comma = false;
   for (std::size_t index = 0; index < places.size(); ++index) {
     if (!places[index].table || places[index].is_header) continue;
     const Table& table = layout.tables[*places[index].table];
@@ -58,17 +67,21 @@ DecimalMark decimal_mark_in(const Sheet& sheet, const Layout& layout, const std:
         continue;
       const std::optional<Figure> by_point = figure_in(cell, '.');
       const std::optional<Figure> by_comma = figure_in(cell, ',');
-      has_decimal_comma = has_decimal_comma || (by_comma && !by_point && any_number_in(cell));
+      if (by_comma && !by_point && any_number_in(cell)) {
+        may_have_comma = true;
+        likely_has_comma = likely_has_comma || cell.find(',') != std::string::npos ||
+                           differs_in_length(sheet, index, column);
+      }
       if (has_figures && by_point.has_value() != by_comma.has_value()) ++(by_point ? points : commas);
       std::optional<std::size_t>& first =
           sheet.separator == ',' && cell.find(',') == std::string::npos ? plain : unclear;
-      if (by_point && by_comma && by_point->amount != by_comma->amount && is_amount && !first) first = index;
+      if (is_amount && !first && reads_two_ways(cell)) first = index;
     }
   }
   if ((points > 0) != (commas > 0)) return {points > 0 ? '.' : ',', true};
   if (layout.decimal_mark != 0 && layout.separator == sheet.separator) return {layout.decimal_mark};
   // Where commas part the cells, a bare point is the decimal mark, unless any cell has a decimal comma.
-  if (!unclear && plain && has_decimal_comma) return {',', false, plain};
+  if (!unclear && plain && may_have_comma) return {likely_has_comma ? ',' : '.', false, plain};
   return {commas > points || (commas == points && sheet.separator == ';') ? ',' : '.', false, unclear};
 }
 

@@ -129,12 +129,12 @@ Totals convert(const Totals& totals, const std::string& currency,
                std::vector<Conversion>& conversions) {
   Totals converted;
   for (const auto& [from, total] : totals) {
-    const std::optional<Amount> rate = currency_code(from) == currency_code(currency)
-                                           ? std::nullopt
-                                           : conversions.emplace_back(conversion_from(from)).rate;
+    const bool is_wanted = currency_code(from) == currency_code(currency);
+    const std::optional<Amount> rate =
+        is_wanted ? std::nullopt : conversions.emplace_back(conversion_from(from)).rate;
     Amount value = total.value;
     if (rate) value *= *rate;
-    add(converted, rate ? currency : from, value, total.positions);
+    add(converted, rate || is_wanted ? currency : from, value, total.positions);
   }
   return converted;
 }

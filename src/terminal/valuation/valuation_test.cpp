@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "base/record/basics.h"
-#include "expected_failure.h"
 #include "terminal/valuation/reader.h"
 
 namespace kestrel::valuation {
@@ -62,7 +61,7 @@ TEST_F(Valuing, ConvertsBothSpellingsOfPenceToOneTotal) {
   const Valuation converted =
       value("A,1\nB,1\n", {quote("A", price, {}, "GBp", 1), quote("B", price, {}, "GBX", 1)}, "GBX");
   ASSERT_EQ(converted.unvalued, 0);
-  expect_failure("two totals", [&] { EXPECT_NE(converted.totals.size(), 2) << "there are two totals"; });
+  EXPECT_THAT(totals(converted), ElementsAre("1000 GBX"));
 }
 
 TEST_F(Valuing, FallsBackPastMissingPricesAndMarkers) {
