@@ -4,7 +4,7 @@ import { forgetFold, hideCautions, showCautions } from "./cautions.js";
 import { copyOf, whenRead } from "./copies.js";
 import { chosenOptions, inPageTerms, showOptions } from "./options.js";
 import { forgetPositions, hidePositions, showPositions } from "./positions.js";
-import { forgetReview, holdReview, listenToReview, showNotSaved, showReview } from "./review.js";
+import { forgetReview, holdReview, listenToReview, showNotSaved, showReview, soughtRow } from "./review.js";
 import { forget, handOn, load, save } from "./saved.js";
 import { saveLayout, Stream } from "./stream.js";
 import { element, grouped, setText } from "./text.js";
@@ -126,7 +126,7 @@ function restart() {
   showFiles(portfolio);
   if (!portfolio.holdings) return showNotice("empty", ...WELCOME);
   showProgress({ reason: "Reading the portfolio." });
-  stream = new Stream(portfolio, show);
+  stream = new Stream({ ...portfolio, options: { ...portfolio.options, find: soughtRow() } }, show);
 }
 
 function change(parts) {
@@ -173,14 +173,14 @@ async function confirmLayout(code) {
   const confirmed = portfolio;
   stream.stop();
   showProgress({ reason: "Saving the layout." });
-  const reason = await saveLayout(confirmed, code);
+  const reason = await saveLayout(confirmed, code, (update) => portfolio === confirmed && show(update));
   if (portfolio !== confirmed) return;
   if (!reason) return switchTo({ ...portfolio, choices: null });
   showNotSaved(inPageTerms(reason));
   restart();
 }
 
-listenToReview({ choose, confirm: confirmLayout });
+listenToReview({ choose, confirm: confirmLayout, find: restart });
 element("holdings").addEventListener("change", (event) => takeFile(event.target.files[0], openHoldings));
 element("option-form").addEventListener("change", ({ target }) => {
   if (target.id === "aliases") takeFile(target.files[0], (aliases) => change({ ...onTrial(), aliases }));

@@ -51,7 +51,8 @@ function draw(choices) {
   element("counted").hidden = !counted.length;
   element("all-rows").hidden = rows.length === review.rows.length;
   setText(element("all-rows"), `Show ${review.rows.length - rows.length} more rows`);
-  setText(element("left-out"), leftOut ? `${leftOut} ordinary rows are not shown.` : "");
+  setText(element("left-out"), leftOut ? `${leftOut} other rows are not shown. Find one by its text or its line number.` : "");
+  element("find-row").hidden = !leftOut && !soughtRow();
 
   const same = [...panel.querySelectorAll(focused?.localName ?? "none")].find(({ dataset }) => dataset.id && dataset.id === focused.dataset.id);
   if (typed !== null && same) same.value = typed;
@@ -94,6 +95,7 @@ export function forgetReview() {
   holdReview();
   review = null;
   places.clear();
+  element("find-row").value = "";
   mostRows = ROWS_AT_FIRST;
   panel.hidden = true;
   panel.open = false;
@@ -102,12 +104,18 @@ export function forgetReview() {
   showNotSaved("");
 }
 
+export const soughtRow = () => element("find-row").value.trim();
+
 export function showNotSaved(reason) {
   setText(element("not-saved"), reason);
 }
 
 /** `choose` takes a question's id and its answer, which is empty to take it back. */
-export function listenToReview({ choose, confirm }) {
+export function listenToReview({ choose, confirm, find }) {
+  element("find-row").addEventListener("change", (event) => {
+    event.stopPropagation();
+    find();
+  });
   panel.addEventListener("change", ({ target: { dataset, value } }) => {
     const currency = value === OTHER_CASH && prompt("The currency's three letters, such as EUR");
     if (value !== OTHER_CASH) choose(dataset.id, value.trim());

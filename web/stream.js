@@ -14,6 +14,13 @@ const MOST_DOUBLINGS = 6;
 const RETRY_MS = 1000;
 const NOT_ANSWERING = { state: "stale", reason: "The terminal on this machine is not answering." };
 const BUSY = { state: "stale", reason: "The terminal is busy. Trying again." };
+const CONFIRMED_ELSEWHERE = "This layout was just confirmed in another tab or program. Check this reading, and confirm again.";
+
+const ask = (url, options) =>
+  fetch(url, options)
+    .then((reply) => reply.json())
+    .catch(() => NOT_ANSWERING);
+const statusWithin = (patience) => ask("/v1/status", { signal: AbortSignal.timeout(patience) });
 
 async function formOf({ holdings, aliases, choices }) {
   const form = new FormData();
@@ -29,13 +36,16 @@ async function request(portfolio) {
   return [encoded.headers.get("Content-Type"), await encoded.blob()];
 }
 
-/** Has the terminal save the file's layout under the trader's choices. Gives the reason if it did not. */
-export async function saveLayout(portfolio, confirm) {
+/** Has the terminal save the file's layout under the trader's choices. Gives the reason if it did not, and calls `onHang` while it does not answer. */
+export async function saveLayout(portfolio, confirm, onHang) {
   const query = new URLSearchParams({ ...portfolio.options, confirm });
-  const answer = await fetch(`/v1/value?${query}`, { method: "POST", body: await formOf(portfolio) })
-    .then((reply) => reply.json())
-    .catch(() => NOT_ANSWERING);
-  return answer.saved ? null : answer.not_saved ?? answer.reason;
+  const body = await formOf(portfolio);
+  let answer = null;
+  const probe = setInterval(async () => (await statusWithin(HUNG_MS)) === NOT_ANSWERING && !answer && onHang(NOT_ANSWERING), HUNG_MS);
+  answer = await ask(`/v1/value?${query}`, { method: "POST", body });
+  clearInterval(probe);
+  if (answer.saved) return null;
+  return answer.confirm && answer.confirm !== confirm ? CONFIRMED_ELSEWHERE : answer.not_saved ?? answer.reason;
 }
 
 export class Stream {
@@ -91,9 +101,7 @@ export class Stream {
   #probeIn(delay) {
     const deliveries = this.#deliveries;
     this.#probe = setTimeout(async () => {
-      const status = await fetch("/v1/status", { signal: AbortSignal.timeout(PROBE_MS) })
-        .then((reply) => reply.json())
-        .catch(() => NOT_ANSWERING);
+      const status = await statusWithin(PROBE_MS);
       if (deliveries !== this.#deliveries) return;
       if (status.state === "stale") this.#deliver(status);
       else this.#probeIn(PROBE_MS);

@@ -72,6 +72,20 @@ def test_no_page_is_green_while_a_full_air_refuses_writes(make_feed, all_say, br
     all_say(feed.servers, True, "The feed is healthy")
 
 
+def test_a_paused_servers_page_stops_being_green_before_its_request_times_out(make_feed, browser):
+    server = make_feed().servers[0]
+    browser.get(f"http://{server.host}:{server.status_port}/")
+    state = browser.find_element(By.ID, "state")
+    browser.execute_script("AbortSignal.timeout = () => { window.patient = true; }")
+    wait_until(lambda: browser.execute_script("return window.patient") and "is healthy" in state.text)
+    server.signal(signal.SIGSTOP)
+    try:
+        wait_until(lambda: "slow to answer" in state.text)
+        assert state.get_attribute("class") == "caution"
+    finally:
+        server.signal(signal.SIGCONT)
+
+
 def test_feed_time_that_is_hours_off_is_not_healthy(make_feed, all_say, tmp_path):
     feed, offset = make_feed(servers=3, start=False), tmp_path / "offset"
     offset.write_text("+2h\n")

@@ -61,6 +61,7 @@ def test_a_file_is_confirmed_once_and_then_asks_only_about_what_is_new(make_feed
         answer = json.loads(value(today, "--json").stdout)
         assert answer["partial"] and f"--confirm {answer['confirm']}" in first.stdout
         confirm = ["--confirm", answer["confirm"], "--set", "column 3 of table 2=free", "--set", "Type=free"]
+        confirm += ["--set", "line 1=skip"]
 
         assert "'Side:Short' is still open" in value(today, *confirm).stdout
         assert "another reading" in value(today, *confirm[2:], "--set", SHORT, "--confirm", "0").stdout

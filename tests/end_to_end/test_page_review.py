@@ -1,5 +1,7 @@
 """A trader settles how a file is read on the page alone."""
 
+import signal
+
 import pytest
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
@@ -60,12 +62,17 @@ def feed(make_module_feed):
 
 
 @pytest.fixture
-def page(browser, feed, tmp_path):
+def daemon(feed, tmp_path):
     with Daemon(feed, tmp_path / "state") as daemon:
         # Names that came later could change a row between the two steps of a choice on it.
         wait_until(lambda: daemon.call("/v1/read?key=AAPL")[0] == 200, "the names")
-        browser.get(daemon.url)
-        yield Review(browser, tmp_path)
+        yield daemon
+
+
+@pytest.fixture
+def page(browser, daemon, tmp_path):
+    browser.get(daemon.url)
+    return Review(browser, tmp_path)
 
 
 def test_a_side_is_asked_with_nothing_preselected_and_tomorrows_file_needs_no_step(page):
@@ -90,6 +97,7 @@ def test_two_rows_of_cash_have_a_choice_each(page):
 
 def test_a_short_in_one_portfolio_is_a_question_in_another(page):
     page.open("Book\nSymbol,Shares\nAAPL,50\nMSFT,10\n", "Check how")
+    page.pick("Line 1", "skip")
     page.pick("Line 4", "minus")
     page.confirm("3,000.00")
     page.choose("#holdings", "Book\nSymbol,Shares\nBRK.B,1\nMSFT,10\n")
@@ -109,6 +117,7 @@ def test_short_cash_is_owed_and_a_count_on_a_short_row_is_not_ignored(page):
 
 def test_a_confirmed_alias_can_be_removed(page):
     page.open("Book\nSymbol,Quantity\nAAPL,1\n", "Check how")
+    page.pick("Line 1", "skip")
     page.control("The feed's key for AAPL").send_keys("MSFT", Keys.ENTER)
     page.confirm("200.00")
     page.find("#reading").click()
@@ -165,6 +174,7 @@ def test_one_of_two_quantities_is_chosen(page):
 @pytest.mark.parametrize("title", ["EOD Positions", "Main book"])
 def test_a_title_and_a_trailer_are_skipped(page, title):
     page.open(f"{title}\nSymbol,Quantity\nAAPL,1\nMSFT,1\nBRK.B,1\nTRAILER,3\n", "Check how")
+    page.pick("Line 1", "skip")
     page.pick("Line 6", "skip")
     page.confirm("600.00")
     page.choose("#holdings", f"{title}\nSymbol,Quantity\nAAPL,2\nMSFT,1\nTRAILER,2\n")
@@ -221,6 +231,65 @@ def test_a_long_file_shows_its_odd_rows_at_once_and_the_others_when_asked(page):
     page.find("#all-rows").click()
     page.pick("Line 101", "skip")
     page.shows_unconfirmed("9,900.00")
+
+
+def test_any_row_of_a_very_long_file_can_be_found_and_given_a_choice(page):
+    page.open("Symbol,Quantity\n" + "AAPL,1\n" * 900 + "MSFT,5\nAAPL,2\n", "Check how")
+    page.pick("A symbol has several rows. Are they added up?", "add")
+    page.control("Find a row").send_keys("msft", Keys.ENTER)
+    page.pick("Line 902", "minus")
+    page.confirm("89,200.00")
+
+
+def test_a_layout_that_another_tab_has_just_confirmed_is_named_and_can_be_confirmed_again(page):
+    page.open("Symbol,Shares,Gain\nAAPL,1,5\nPrices are delayed\n", "Check how")
+    first, url = page.browser.current_window_handle, page.browser.current_url
+    page.browser.switch_to.new_window("tab")
+    try:
+        page.browser.get(url)
+        page.choose("#holdings", "Symbol,Shares,Gain\nMSFT,1,5\nEnd of the list\n")
+        page.confirm("200.00")
+    finally:
+        page.browser.close()
+        page.browser.switch_to.window(first)
+    wait_until(page.find("#confirm").is_enabled, "the first tab's total")
+    page.find("#confirm").click()
+    page.wait_for("just confirmed in another tab")
+    page.confirm("100.00")
+
+
+def test_a_terminal_that_hangs_while_a_layout_is_saved_is_said_not_to_answer(page, daemon):
+    page.open("Symbol,Shares,Gain\nAAPL,1,5\n", "Check how")
+    # The request waits until the terminal has stopped.
+    page.run(
+        "const send = fetch, gate = new Promise((open) => (window.release = open));"
+        "window.fetch = (...request) => gate.then(() => send(...request))"
+    )
+    wait_until(page.find("#confirm").is_enabled, "no open question")
+    page.find("#confirm").click()
+    daemon.process.send_signal(signal.SIGSTOP)
+    try:
+        page.run("release()")
+        page.wait_for("is not answering")
+    finally:
+        daemon.process.send_signal(signal.SIGCONT)
+    page.shows("100.00")
+
+
+def test_the_total_stays_in_view_in_a_low_window(page):
+    size = page.browser.get_window_size()
+    page.browser.set_window_size(1366, 680)
+    try:
+        page.open(
+            "Symbol,Qty,Code\n" + "".join(f"AAPL,1,{code}\n" for code in "ABCDEFGHIJKLMNOP"), "Check how"
+        )
+        assert page.run("scrollTo(0, 10000); return scrollY") > 100
+        assert page.run(
+            "const t = document.querySelector('#totals p'), {x, y} = t.getBoundingClientRect();"
+            "return t.contains(document.elementFromPoint(x + 5, y + 5))"
+        )
+    finally:
+        page.browser.set_window_size(**size)
 
 
 def test_a_share_that_has_fallen_stays_in_the_total_when_the_rows_are_shown(page, feed):

@@ -133,12 +133,15 @@ function show(status) {
 }
 
 async function refresh() {
+  const late = setTimeout(() =>
+      announce(["This server is slow to answer, so the feed's health is unknown."], "caution"), 1000);
   try {
     show(await (await fetch("status.json", {signal: AbortSignal.timeout(3000)})).json());
   } catch {
     announce(["This server does not answer."], "");
     document.getElementById("tables").replaceChildren();
   }
+  clearTimeout(late);
   setTimeout(refresh, 1000);
 }
 refresh();

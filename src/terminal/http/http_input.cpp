@@ -123,6 +123,7 @@ void set_option(ValueCall& call, const std::string& name, const std::string& tex
                                                           {"decimal_mark", &file.decimal_mark},
                                                           {"encoding", &call.encoding},
                                                           {"confirm", &call.code},
+                                                          {"find", &call.file.sought},
                                                           {"currency", &call.options.currency}};
   if (const auto found = texts.find(name); found != texts.end()) {
     *found->second = text;

@@ -1,7 +1,6 @@
 // A choice reaches just as far as it was meant to, and no fact of a line excuses another.
 #include <gmock/gmock.h>
 
-#include "expected_failure.h"
 #include "terminal/proposer/test_desk.h"
 
 namespace kestrel::valuation {
@@ -123,13 +122,31 @@ TEST(RowChoices, PassToNoOtherPortfolioOfTheSameSymbols) {
 TEST(Evidence, ANearPriceSettlesNoName) {
   Desk desk{.feed = "price currency name"};
   ASSERT_EQ(desk.confirm("Symbol,Name,Qty,Price / KO,Coca-Cola,1,60"), "60 USD");
-  const std::string total = desk.value("Symbol,Name,Qty,Price / T,Telus,1,22");
-  expect_failure("it is AT&T", [&] { EXPECT_NE(total, "20 USD") << "it is AT&T"; });
+  EXPECT_EQ(desk.confirm("Symbol,Name,Qty,Price / T,Telus Inc,1,22"), "'line 2' is still open");
+  EXPECT_EQ(desk.value("Symbol,Name,Qty,Price / IBM,INTL BUSINESS MACHS,1,100 / DIS,DISNEY WALT CO,1,100 / "
+                       "GLE,Societe Generale,1,25"),
+            "200 USD; 25 EUR");
 }
 
 TEST(Evidence, ATitleAboveTheHeaderIsAskedAbout) {
-  const std::string total = Desk().confirm("Leerverkäufe / Symbol,Qty / AAA,10");
-  expect_failure("they are long", [&] { EXPECT_NE(total, "100 USD") << "they are long"; });
+  const std::string text = "Leerverkäufe / Symbol,Qty / AAA,10";
+  EXPECT_EQ(Desk().confirm(text), "'line 1' is still open");
+  EXPECT_EQ(Desk().confirm(text, {{"line 1", "minus below"}}), "-100 USD");
+}
+
+TEST(Evidence, AWordThatEveryRowHasOrThatComesLaterIsAskedAbout) {
+  Desk desk;
+  const std::string head = "Symbol,Qty,Riktning / AAA,10,";
+  EXPECT_EQ(desk.confirm(head + "Blankad"), "'Riktning:Blankad' is still open");
+  ASSERT_EQ(desk.confirm(head + "Lång", {{"Riktning:Lång", "count"}}), "100 USD");
+  EXPECT_EQ(desk.confirm(head + "Lång / BBB,1,Blankad"), "'Riktning:Blankad' is still open");
+}
+
+TEST(Evidence, ATotalOfSeveralCurrenciesIsNeededThoughItCannotBeChecked) {
+  Desk desk;
+  const std::string rows = "Symbol,Qty,Price,Value / AAA,10,10,100 / JJJ,1,2500,2500";
+  ASSERT_EQ(desk.confirm(rows + " / Total,,,117", {{"line 4", "skip"}}), "2500 JPY; 100 USD");
+  EXPECT_THAT(desk.value(rows), StartsWith("unconfirmed"));
 }
 
 TEST(RowChoices, ThatAValueWouldUndoLeaveTheirLineUnvalued) {
@@ -289,8 +306,9 @@ TEST(Evidence, ABondOfAnyFaceIsAskedAbout) {
   Desk desk;
   desk.value("ISIN,Name,Quantity,Price / DE0001102580,Bund 2% 2032,500,92");
   EXPECT_THAT(desk.open(), ElementsAre("line 2"));
-  const std::string total = desk.value("ISIN,Quantity,Price / DE0001102580,500,92");
-  expect_failure("with no name", [&] { EXPECT_NE(total, "46000 EUR") << "it is a share with no name"; });
+  for (const char* text : {"ISIN,Quantity,Price / DE0001102580,500,92", "459200KC4,2550"})
+    EXPECT_THAT(desk.value(text), StartsWith("unconfirmed")) << text;
+  EXPECT_EQ(desk.value("ISIN,Quantity,Value / DE0007000001,500,50000"), "50000 EUR");
 }
 
 TEST(Evidence, AStatementNeedsItsTotal) {

@@ -66,13 +66,27 @@ void guess_lines(Draft& draft) {
     if (use.identity ? draft.base.known.contains(use.identity->symbol)
                      : draft.layout.lines.contains(use.line_key))
       continue;
-    std::optional<Guess> guess = guess_line(
-        {draft.sheet.rows[index], draft.table_of(use), use, is_listed(draft, index), is_sum(draft, index),
-         currency, index + 1 == draft.sheet.rows.size(), currencies.size() > 1,
-         use.place.table < draft.base.tables.size(), use.place.table && index < end_of_holdings});
+    std::optional<Guess> guess =
+        guess_line({draft.sheet.rows[index], draft.table_of(use), use, is_listed(draft, index),
+                    is_sum(draft, index), currency, index + 1 == draft.sheet.rows.size(),
+                    use.place.table < draft.base.tables.size(), index < end_of_holdings});
     if (!use.identity && starts_lots(draft, index))
       guess = {{.effect = Effect::kSkip, .open = true}, "is it part of the row above?"};
     if (guess) set_rule(draft, index, *guess);
+  }
+}
+
+/// A total of several currencies needs rates, which the file may not give.
+void skip_totals_without_rates(Draft& draft) {
+  if (draft.currencies.size() < 2) return;
+  const std::shared_ptr<const Reading> checked = draft.reader.read_rows(draft.layout);
+  for (const RowReading& use : checked->rows) {
+    const bool has_failed = use.effect == Effect::kTotal && use.holding;
+    if (has_failed && !use.has_own_rule && !draft.base.lines.contains(use.line_key) &&
+        draft.table_of(use).find(Role::kValue))
+      set_rule(draft, &use - checked->rows.data(),
+               {{.effect = Effect::kSkip, .open = true},
+                "it cannot be checked without its rates. Is the file whole?"});
   }
 }
 
@@ -132,7 +146,7 @@ void doubt_holdings(Draft& draft) {
     if (known != draft.base.known.end() &&
         (is_blank(holding.name) || known->second.contains(folded(holding.name))))
       continue;
-    std::string why = use.is_aliased || use.is_borne_out ? "" : doubt_of_identity(holding, draft.market);
+    std::string why = use.is_aliased ? "" : doubt_of_identity(holding, use, draft.market);
     if (why.empty() && !use.shows_multiplier)
       why = doubt_of_multiplier(holding, draft.sheet.rows[index], use, draft.market);
     if (const std::vector<std::string> words = words_of(holding.name);
@@ -166,6 +180,54 @@ void doubt_other_days(Draft& draft, const std::vector<std::size_t>& rows) {
   if (!draft.reading->rows[rows.back()].is_ruled && draft.sheet.rows[rows.back()].cells != first &&
       std::ranges::all_of(rows, is_like_first))
     set_rule(draft, rows.back(), {{.open = true}, "is it a holding above, on another day?"});
+}
+
+/// Whether the column has the symbol's quantity on one of its rows, and so may run on as its balance, but
+/// never has its net.
+bool misses_balance(const Draft& draft, const std::vector<std::size_t>& rows, std::size_t column,
+                    const Amount& net) {
+  bool starts_at_quantity = false;
+  bool runs_on = false;
+  for (const std::size_t index : rows) {
+    const std::optional<Figure> figure =
+        figure_in(draft.sheet.rows[index].cell(column), draft.reading->decimal_mark);
+    if (!figure || figure->amount == net) return false;
+    (figure->amount == draft.reading->rows[index].quantity ? starts_at_quantity : runs_on) = true;
+  }
+  return starts_at_quantity && runs_on;
+}
+
+/// A list of trades gives the holdings only if it has them all.
+void doubt_trades(Draft& draft) {
+  std::map<std::string_view, std::vector<std::size_t>> trades;
+  for (std::size_t index = 0; index < draft.reading->rows.size(); ++index) {
+    const RowReading& use = draft.reading->rows[index];
+    if (use.identity &&
+        (use.effect == Effect::kMinus || (use.effect == Effect::kCount && draft.layout.repeats)))
+      trades[use.identity->symbol].push_back(index);
+  }
+  for (const auto& [symbol, rows] : trades) {
+    const RowReading& last = draft.reading->rows[rows.back()];
+    if (rule_of(draft.layout, last) != nullptr ||
+        !draft.reading->holdings[last.holding.value()].doubt.empty())
+      continue;
+    Amount net;
+    for (const std::size_t index : rows)
+      net += draft.reading->holdings[draft.reading->rows[index].holding.value()].quantity;
+    bool is_amiss = last.effect == Effect::kMinus && net.sign() < 0 &&
+                    std::ranges::any_of(draft.sheet.rows[rows.back()].cells,
+                                        [](const std::string& cell) { return kClosingWords.in(cell); });
+    const std::vector<Column>& columns = draft.table_of(last).columns;
+    for (std::size_t column = 0; column < columns.size() && rows.size() > 1; ++column) {
+      is_amiss =
+          is_amiss || (columns[column].role == Role::kListed && misses_balance(draft, rows, column, net) &&
+                       kQuantityWords.in(columns[column].header));
+    }
+    if (is_amiss)
+      set_own_rule(
+          draft, rows.back(),
+          {{.effect = last.effect, .open = true}, "does the file lack some of this symbol's trades?"});
+  }
 }
 
 /// A symbol's rows may be of two securities, and its first or last may be the sum of the others.
@@ -221,24 +283,27 @@ bool are_snapshots(const std::vector<std::string_view>& cells, std::size_t symbo
          std::ranges::all_of(dates, [](auto cell) { return shape_of(cell) == kDate; });
 }
 
-/// No list of words knows every way to say short or sold. So the owner is asked whether a column whose words
-/// differ matters, and if it does, what each of a few means.
+/// No list of words knows every way to say short or sold. So the owner is asked what each new word means, or
+/// first whether a new column of several words matters.
 void ask_about_words(Draft& draft, std::size_t table, std::size_t number,
                      std::map<std::string, Guess>& guesses) {
   const auto is_word = [](const auto& guess) {
     return !guess.first.starts_with('<') && !is_blank(guess.first) && !any_number_in(guess.first);
   };
   const auto is_known = [](const auto& guess) { return guess.second.rule.effect != Effect::kCount; };
-  if (guesses.size() < 2 || std::ranges::none_of(guesses, is_word) || std::ranges::any_of(guesses, is_known))
-    return;
+  if (std::ranges::none_of(guesses, is_word) || std::ranges::any_of(guesses, is_known)) return;
   const std::string id = draft.column_id(table, number);
-  const bool matters = std::ranges::any_of(draft.choices.answers, [&](const auto& answer) {
+  Column& column = draft.layout.tables[table].columns[number];
+  const bool is_chosen = std::ranges::any_of(draft.choices.answers, [&](const auto& answer) {
     return answer.first == id || (answer.first.starts_with(id + ":") && answer.second != "count");
   });
-  draft.layout.tables[table].columns[number].open = !matters;
+  const bool are_few = guesses.size() <= kMostWordsAsked;
+  if (!is_chosen && guesses.size() > 1 && (column.values.empty() || !are_few)) column.open = true;
   draft.reasons[id] = "can a word here mean that its row is short, sold or not held?";
   for (auto& guess : guesses) {
-    if (matters && is_word(guess) && guesses.size() <= kMostWordsAsked)
+    const bool is_plain = kBuyWords.are(guess.first) || is_currency(currency_code(guess.first)) ||
+                          guess.first.size() > kLongestLabel;
+    if (!column.open && are_few && is_word(guess) && !is_plain)
       guess.second = {{.open = true}, "it may change what is held"};
   }
 }
@@ -277,7 +342,7 @@ void guess_column(Draft& draft, std::size_t table, std::size_t number) {
       guesses[folded(cell)] = {{.open = true}, "is this the list of another day?"};
   } else if (!column.counts() && !cells.empty()) {
     guesses.merge(guess_values(column, cells, quantities));
-    if (column.values.empty()) ask_about_words(draft, table, number, guesses);
+    ask_about_words(draft, table, number, guesses);
   }
   for (auto& [key, guess] : guesses) {
     if (column.values.try_emplace(key, guess.rule).second && guess.rule.open)
@@ -399,6 +464,7 @@ void draft_lines(Draft& draft) {
   draft.currencies = currencies_of(draft);
   forget_changed_rows(draft);
   guess_lines(draft);
+  skip_totals_without_rates(draft);
   reopen_choices(draft);
   doubt_holdings(draft);
   doubt_counts(draft);
@@ -439,6 +505,7 @@ void draft_repeats(Draft& draft) {
       std::ranges::count(draft.reading->news, News::Kind::kRepeatedTable, &News::kind) > 0)
     draft.layout.repeated_tables = Rule{.open = tables == nullptr};
   doubt_repeats(draft);
+  doubt_trades(draft);
   doubt_lots(draft);
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "terminal/proposer/draft.h"
+#include "terminal/proposer/words.h"
 #include "terminal/valuation/cells.h"
 
 namespace kestrel::proposer {
@@ -28,7 +29,9 @@ void remember(Draft& draft) {
   draft.layout.required.clear();
   for (const RowReading& use : draft.reading->rows) {
     const auto rule = draft.layout.lines.find(use.line_key);
-    const bool is_total = use.effect == Effect::kTotal && rule != draft.layout.lines.end();
+    const bool is_unchecked =
+        use.effect == Effect::kSkip && use.value && !use.identity && kTotalWords.in(use.line_key);
+    const bool is_total = (use.effect == Effect::kTotal || is_unchecked) && rule != draft.layout.lines.end();
     // The last total shows that the file is whole. Files of another kind may have shared this layout without
     // it.
     if (is_total && (draft.base.lines.empty() || draft.base.required.contains(use.line_key)))

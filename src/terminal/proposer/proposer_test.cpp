@@ -38,8 +38,12 @@ TEST(Confirming, AnOrdinaryFileTakesOneStepAndTomorrowsNone) {
   const std::string today =
       "EOD Positions 2027-01-07 / Main book / Papier,Antal,Sector,Gain / AAA,10,Tech,4.5 / BBB,5,Food,1";
   EXPECT_EQ(desk.value(today), "unconfirmed 200 USD");
-  EXPECT_THAT(desk.open(), ElementsAre("Sector"));
-  EXPECT_EQ(desk.confirm(today, {{"Sector", "listed"}, {"Sector:Tech", "count"}, {"Sector:Food", "count"}}),
+  EXPECT_THAT(desk.open(), ElementsAre("Sector", "line 1", "line 2"));
+  EXPECT_EQ(desk.confirm(today, {{"Sector", "listed"},
+                                 {"Sector:Tech", "count"},
+                                 {"Sector:Food", "count"},
+                                 {"line 1", "skip"},
+                                 {"line 2", "skip"}}),
             "200 USD");
   EXPECT_EQ(desk.value("eod positions 2027-01-08\r\n\r\nPAPIER;ANTAL;SECTOR;GAIN\r\nCCC;1,5;tech;-3\r\n"),
             "150 USD");
@@ -50,7 +54,7 @@ TEST(Confirming, AnOrdinaryFileTakesOneStepAndTomorrowsNone) {
 
 TEST(Confirming, NeedsTheCodeOfThisReading) {
   Desk desk;
-  desk.value("Title / Symbol,Qty / AAA,1");
+  desk.value("Title / Symbol,Qty / AAA,1", {{"line 1", "skip"}});
   const std::string code = desk.last.portfolio->code;
   EXPECT_EQ(obstacle_to_confirming(*desk.last.portfolio, code), "");
   desk.value("Other title / Symbol,Qty / AAA,1");
@@ -126,6 +130,9 @@ TEST(Confirming, AFileThatLacksItsTotalAsksAgain) {
   Desk desk;
   EXPECT_EQ(desk.confirm("Symbol,Qty,Worth / AAA,10,100 / BBB,5,100 / Total,,200"), "200 USD");
   EXPECT_EQ(desk.value("Symbol,Qty,Worth / AAA,10,100"), "unconfirmed 100 USD");
+  EXPECT_EQ(desk.confirm("Symbol,Qty,Value / AAA,10,100 / BBB,5,100 / Total,,200"), "200 USD");
+  EXPECT_EQ(desk.value("Symbol,Qty,Value / AAA,10,100"), "unconfirmed 100 USD");
+  EXPECT_EQ(desk.confirm("Symbol,Qty,Value / AAA,10,100"), "100 USD");
 }
 
 TEST(Confirming, ATitleCanMakeShortsOrLeaveRowsOut) {
@@ -177,7 +184,8 @@ TEST(Confirming, ANumberThatEitherMarkExplainsIsAskedAbout) {
   EXPECT_EQ(desk.confirm("AAA,\"1,234\""), "'decimal mark' is still open");
   EXPECT_EQ(desk.confirm("Symbol;Qty / AAA;1.234", {{"decimal mark", ","}}), "12340 USD");
   EXPECT_EQ(desk.value("Symbol;Qty / AAA;2.000"), "20000 USD");
-  EXPECT_EQ(desk.value("Symbol,Qty / AAA,2.000"), "20 USD");
+  EXPECT_EQ(desk.value("Symbol,Qty / AAA,2.000"), "unconfirmed 20 USD");
+  EXPECT_EQ(desk.value("Symbol,Qty,Avg Cost / AAA,2.000,9.50"), "20 USD");
   EXPECT_THAT(desk.value("Symbol,Qty / AAA,\"2,000\""), StartsWith("unconfirmed"));
 }
 
@@ -372,6 +380,12 @@ TEST(Review, IsBoundedAndKeepsTheOddRows) {
   EXPECT_EQ(review.rows.size(), 500);
   EXPECT_EQ(review.rows.back().use, "cash");
   EXPECT_LT(review.questions.size(), 100);
+  for (const char* sought : {"NOTE 2500", "2502"}) {
+    desk.file.sought = sought;
+    desk.value(text);
+    const auto is_sought = [](const ReviewRow& shown) { return shown.row.line == 2502; };
+    EXPECT_TRUE(std::ranges::any_of(desk.last.portfolio->review.value().rows, is_sought)) << sought;
+  }
 }
 
 }  // namespace

@@ -208,6 +208,8 @@ class RoleGuesser {
         figures_where([&](std::size_t column) { return may_be(column) && words.in(header(column)); });
     if (columns.empty()) {
       columns = figures_where([&](std::size_t column) {
+        const auto quantities = figures_.find(table_.find(Role::kQuantity).value());
+        if (quantities != figures_.end() && quantities->second == figures_.at(column)) return false;
         return may_be(column) && distance(column, wanted) < 1.1 &&
                std::ranges::equal(figures_.at(column), wanted, has_sign);
       });

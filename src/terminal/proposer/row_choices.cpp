@@ -48,6 +48,8 @@ bool suits_wording(Draft& draft, std::size_t index, const Rule& rule) {
   const bool is_like_cash = looks_like_cash(draft, index);
   switch (rule.effect) {
     case Effect::kCash:
+      // A debt may be written with its minus or without.
+      if (kDebtWords.in(use.line_key) && use.value > 0) return false;
       return (is_like_cash || !use.identity || !is_listed(draft, index)) &&
              (rule.argument.empty() || shows_currency(draft, index, rule.argument));
     case Effect::kOwed:

@@ -13,7 +13,7 @@ namespace {
 
 using namespace valuation;
 
-constexpr std::size_t kLongestTitle = 80;
+constexpr double kLeastFace = 100;
 constexpr std::string_view kMayChange = "it may change what is held";
 
 Guess open_guess(Effect effect, std::string_view why) {
@@ -40,6 +40,8 @@ Guess guess_word(const Column& column, const std::string& key, bool has_sides, b
   const bool sells = (kSellWords.in(key) || key == "s") != kClosingWords.in(key);
   if (sells && has_sides && !kGainWords.in(column.header))
     return has_longs ? open_guess(Effect::kMinus, "a short or a sale?") : Guess{{Effect::kMinus}};
+  if (kSellWords.in(column.header) && shape_of(key) == kDate)
+    return open_guess(Effect::kSkip, "was it sold?");
   if (kDetailWords.are(key))
     return open_guess(is_alone ? Effect::kCount : Effect::kSkip, "is it part of another row?");
   const bool is_odd_side = has_sides && !kBuyWords.in(key) && key != "b" && key != "l";
@@ -78,6 +80,43 @@ std::optional<Guess> guess_holding(const UnruledRow& line, const std::string& te
   return {};
 }
 
+std::ptrdiff_t digits_in(std::string_view text) {
+  return std::ranges::count_if(text, [](char byte) { return byte >= '0' && byte <= '9'; });
+}
+
+/// A CUSIP, an ISIN, or a ticker with a coupon and a date.
+bool is_like_bonds_key(std::string_view key) {
+  if (digits_in(key) < 5 || key.back() > '9') return false;
+  return (key.size() == 9 && key.front() <= '9') || (key.size() == 12 && digits_in(key.substr(0, 2)) == 0) ||
+         key.find(' ') != std::string::npos;
+}
+
+bool may_be_bond(const Holding& holding, const Row& row, const RowReading& use, Market& market) {
+  const auto is_price_in_percent = [&](const std::string& cell) {
+    return cell.ends_with('%') && any_number_in(cell).value_or(Amount()).approximate() == use.price;
+  };
+  if (std::ranges::any_of(row.cells, is_price_in_percent)) return true;
+  const double price = market.need(holding.key).price.value_or(0);
+  if (price <= 20 || price >= 160) return false;
+  const double face = std::abs(use.quantity.value_or(Amount()).approximate());
+  const auto is_cost_in_percent = [&](const std::string& cell) {
+    const double cost = any_number_in(cell).value_or(Amount()).approximate() / face;
+    return cost > 0.6 && cost < 1.4 && cost != 1;
+  };
+  const std::string& key = holding.key;
+  if (std::fmod(face, 1000) == 0 && price > 60 && price < 140 &&
+      (digits_in(key) > 1 || std::ranges::any_of(row.cells, is_cost_in_percent)))
+    return true;
+  const auto has_coupon = [](std::string_view name) { return name.find('%') != std::string::npos; };
+  if (!is_like_bonds_key(key))
+    return face >= kLeastFace &&
+           (has_coupon(holding.name) || (digits_in(key) > 1 && has_coupon(market.name(key))));
+  // A bond's name has its coupon or its year. Only the feed's name can show that such a key is a share's.
+  const auto is_bonds = [](std::string_view name) { return digits_in(name) > 0 || kBondWords.in(name); };
+  const std::string_view name = market.name(key);
+  return is_bonds(holding.name) || is_bonds(name) || (name.empty() && face >= kLeastFace);
+}
+
 }  // namespace
 
 std::map<std::string, Guess> guess_values(const Column& column, const std::vector<std::string_view>& cells,
@@ -104,7 +143,7 @@ std::map<std::string, Guess> guess_values(const Column& column, const std::vecto
   };
   const bool has_sides = kSideWords.in(column.header)
                              ? any_key(kSellWords, "s") || any_key(kBuyWords, "")
-                             : column.header.empty() && any_key(kSellWords, "") && any_key(kBuyWords, "");
+                             : column.header.empty() && any_key(kSellWords, "s") && any_key(kBuyWords, "bl");
   std::map<std::string, Guess> guesses;
   for (const auto& [key, has_longs] : keys)
     guesses[key] = guess_word(column, key, has_sides, has_longs, keys.size() == 1);
@@ -134,15 +173,13 @@ std::optional<Guess> guess_line(const UnruledRow& line) {
     return open_guess(Effect::kUnclear, "it has a symbol and no quantity");
   if (!line.use.line_key.ends_with(kNumber)) {
     if (kTradeWords.are(text)) return open_guess(Effect::kSkipBelow, "are the rows below it held?");
-    if (text.size() > kLongestTitle || (!kWarningWords.in(text) && !line.parts_holdings))
+    if (!line.is_above_holdings && (text.size() > kLongestLabel || !kWarningWords.in(text)))
       return Guess{{Effect::kSkip}};
     return open_guess(heads_shorts(text) && line.use.is_title ? Effect::kMinusBelow : Effect::kSkip,
                       "it may change what the rows mean");
   }
-  if (kTotalWords.in(text) && (line.use.place.table || (!kGainWords.in(text) && !kCostWords.in(text)))) {
-    const bool needs_rates = line.has_several_currencies && line.table.find(Role::kValue);
-    return needs_rates ? Guess{{Effect::kSkip}} : Guess{{Effect::kTotal}};
-  }
+  if (kTotalWords.in(text) && (line.use.place.table || (!kGainWords.in(text) && !kCostWords.in(text))))
+    return Guess{{Effect::kTotal}};
   if (line.is_sum) return open_guess(Effect::kTotal, "it is the sum of the rows above");
   if (kCashWords.in(text) || is_currency(line.row.cell(line.table.find(Role::kSymbol))))
     return guess_cash(line, text);
@@ -166,57 +203,37 @@ std::string currency_of_cash(const Row& row, const Table& table, const RowReadin
   return currency;
 }
 
-std::string doubt_of_identity(const Holding& holding, Market& market) {
-  if (kCoinWords.are(holding.key)) return "a coin, or a fund or a company with its ticker?";
-  if (!is_blank(holding.name)) {
-    const std::string_view name = market.name(holding.key);
-    const std::vector<std::string> words = words_of(holding.name);
-    if (!name.empty() &&
-        std::ranges::find_first_of(
-            words, words_of(name).empty() ? words : std::vector{words_of(name).front()}) == words.end())
-      return "the feed calls it " + in_quotes(name);
-    if (kWarningWords.in(holding.name) && !kWarningWords.in(name))
-      return "its name may be that of another security";
-  }
-  return {};
+std::string doubt_of_identity(const Holding& holding, const RowReading& use, Market& market) {
+  if (kCoinWords.are(holding.key) && !use.is_borne_out)
+    return "a coin, or a fund or a company with its ticker?";
+  if (is_blank(holding.name)) return {};
+  const std::string_view name = market.name(holding.key);
+  if (!name.empty() && !are_alike_names(holding.name, name)) return "the feed calls it " + in_quotes(name);
+  const bool warns = !use.is_borne_out && kWarningWords.in(holding.name) && !kWarningWords.in(name);
+  return warns ? "its name may be that of another security" : "";
 }
 
 std::string doubt_of_multiplier(const Holding& holding, const Row& row, const RowReading& use,
                                 Market& market) {
   const Quote& quote = market.need(holding.key);
-  if (quote.multiplier || holding.multiplier) return {};
-  const auto digits =
-      std::ranges::count_if(holding.key, [](char byte) { return byte >= '0' && byte <= '9'; });
-  if (digits > 4 && holding.key.size() > 8 && ends_like_option(holding.key))
+  const std::optional<Amount>& multiplier = quote.multiplier ? quote.multiplier : holding.multiplier;
+  const std::ptrdiff_t digits = digits_in(holding.key);
+  if (!multiplier && digits > 4 && holding.key.size() > 8 && ends_like_option(holding.key))
     return "an option? The feed gives no multiplier";
-  const double quantity = std::abs(use.quantity.value_or(Amount()).approximate());
-  const auto is_cost_in_percent = [&](const std::string& cell) {
-    const double cost = any_number_in(cell).value_or(Amount()).approximate() / quantity;
-    return cost > 0.6 && cost < 1.4 && cost != 1;
-  };
-  const auto is_price_in_percent = [&](const std::string& cell) {
-    return cell.ends_with('%') && any_number_in(cell).value_or(Amount()).approximate() == use.price;
-  };
-  const bool is_near_par = std::fmod(quantity, 1000) == 0 && quote.price > 60 && quote.price < 140;
-  const bool may_be_face =
-      quantity >= 1000 && std::fmod(quantity, 100) == 0 && quote.price > 20 && quote.price < 160;
-  const bool is_cusip_or_isin =
-      digits > 4 && (holding.key.size() == 9 || holding.key.size() == 12) && holding.key.back() <= '9';
-  const bool has_bonds_name = is_cusip_or_isin || holding.name.find('%') != std::string::npos;
-  const bool has_coupon = is_cusip_or_isin && quote.price > 20 && quote.price < 160 &&
-                          (holding.name.find('%') != std::string::npos ||
-                           market.name(holding.key).find('%') != std::string::npos);
-  if (has_coupon || (is_near_par && (digits > 1 || std::ranges::any_of(row.cells, is_cost_in_percent))) ||
-      (may_be_face && has_bonds_name) || std::ranges::any_of(row.cells, is_price_in_percent))
+  if (!multiplier && may_be_bond(holding, row, use, market))
     return "a bond, priced in percent? The feed gives no multiplier";
+  // A multiplier of 1 under a ticker of letters may be that of the issuer's share.
+  if (multiplier && (digits > 0 || multiplier->approximate() != 1 || use.is_borne_out)) return {};
   // A few units under a ticker of letters, at its price, are no face value.
-  const bool is_like_fund = use.is_borne_out && digits == 0 && quantity < 1000;
+  const bool is_like_fund =
+      use.is_borne_out && digits == 0 && std::abs(use.quantity.value_or(Amount()).approximate()) < 1000;
   const auto names_contract = [&](const std::string& cell) {
     return cell != holding.name && cell != holding.symbol && cell > "A" &&
            (kContractWords.in(cell) || (!is_like_fund && kBondWords.in(cell)));
   };
-  return std::ranges::any_of(row.cells, names_contract) ? "a bond or a contract? The feed gives no multiplier"
-                                                        : "";
+  return std::ranges::any_of(row.cells, names_contract)
+             ? "a bond or a contract? The feed prices it as a share"
+             : "";
 }
 
 }  // namespace kestrel::proposer

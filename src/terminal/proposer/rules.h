@@ -6,6 +6,9 @@
 
 namespace kestrel::proposer {
 
+/// A longer text is a note, and no title or status.
+inline constexpr std::size_t kLongestLabel = 80;
+
 struct Guess {
   valuation::Rule rule;
   std::string why;
@@ -25,9 +28,8 @@ struct UnruledRow {
   bool is_sum = false;     ///< Its quantity is that of some rows just above it.
   std::string currency;    ///< Of all the file's instruments, if they share one.
   bool is_last = false;
-  bool has_several_currencies = false;
   bool is_in_known_table = false;  ///< Its layout says what its columns mean.
-  bool parts_holdings = false;     ///< It is below a header, and there are holdings below it.
+  bool is_above_holdings = false;
 };
 
 /// Whether a title says in its own words that the rows below are short.
@@ -36,9 +38,9 @@ bool heads_shorts(std::string_view title);
 /// Nothing for a holding.
 std::optional<Guess> guess_line(const UnruledRow& line);
 
-/// Why a holding with nothing in its row to bear it out may not be the feed's security. Empty if there is no
-/// sign.
-std::string doubt_of_identity(const valuation::Holding& holding, valuation::Market& market);
+/// Why a holding may not be the feed's security. Empty if there is no sign.
+std::string doubt_of_identity(const valuation::Holding& holding, const valuation::RowReading& use,
+                              valuation::Market& market);
 
 /// Why its quantity times its price may not be its worth. Empty if there is no sign.
 std::string doubt_of_multiplier(const valuation::Holding& holding, const valuation::Row& row,

@@ -17,6 +17,12 @@ constexpr std::size_t kLongestProbe = 32;
 
 std::size_t filled_cells(const Row& row) { return row.cells.size() - std::ranges::count(row.cells, ""); }
 
+/// A number, which may have a unit after it.
+bool is_figure(std::string_view cell) {
+  const std::string_view number = cell.substr(0, cell.rfind(' '));
+  return any_number_in(cell) || (any_number_in(number) && kQuantityWords.in(cell.substr(number.size())));
+}
+
 bool names_columns(const Row& row) {
   const auto has = [&](const Words& words) {
     return std::ranges::any_of(row.cells,
@@ -31,7 +37,7 @@ bool stands_over(const Row& row, const Row& below, const Lookup& lookup) {
   std::size_t unnamed = 0;
   for (std::size_t column = 0; column < below.cells.size(); ++column) {
     const std::string_view header = row.cell(column);
-    if (any_number_in(below.cells[column])) {
+    if (is_figure(below.cells[column])) {
       ++(shape_of(header) == kBlank || is_blank(header) ? unnamed : named);
     } else if (lookup.quote(below.cells[column]) != nullptr && lookup.quote(header) != nullptr &&
                !kSymbolWords.in(header)) {
@@ -61,13 +67,7 @@ std::string currency_named_in(std::string_view text) {
   return {};
 }
 
-bool has_figure(const Row& row) {
-  const auto is_count = [](const std::string& cell) {
-    const std::string_view number = std::string_view(cell).substr(0, cell.rfind(' '));
-    return any_number_in(number) && kQuantityWords.in(cell.substr(number.size()));
-  };
-  return has_number(row) || std::ranges::any_of(row.cells, is_count);
-}
+bool has_figure(const Row& row) { return std::ranges::any_of(row.cells, is_figure); }
 
 Lookup::Lookup(const Sheet& sheet, const Aliases& aliases, Market& market)
     : aliases_(aliases), market_(market) {

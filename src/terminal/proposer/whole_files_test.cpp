@@ -74,7 +74,9 @@ std::vector<SampleFile> files_in(std::initializer_list<std::string> collections)
 std::vector<SampleFile> ordinary_files() {
   return files_in({"ordinary.txt", "named.txt", "ordinary_small.txt"});
 }
-std::vector<SampleFile> tricky_files() { return files_in({"tricky.txt", "tricky_small.txt"}); }
+std::vector<SampleFile> tricky_files() {
+  return files_in({"tricky.txt", "tricky_small.txt", "homemade.txt"});
+}
 
 std::string first_try(const SampleFile& file, Desk& desk) try {
   return desk.value(file.text);

@@ -44,6 +44,7 @@ inline constexpr Words kSellWords{"sell sold short sld verkauf vente venta"};
 inline constexpr Words kClosingWords{"close_long close_short short_cover"};
 inline constexpr Words kTotalWords{"total* summe gesamt* all_accounts"};
 inline constexpr Words kCashWords{"cash money_market"};
+inline constexpr Words kDebtWords{"loan debit"};
 inline constexpr Words kDetailWords{"lot"};
 inline constexpr Words kCoinWords{"btc eth sol xrp ltc"};
 
@@ -66,6 +67,6 @@ inline constexpr std::array kAllWords = {
     kCostWords,     kGainWords,     kNameWords,          kNotOwnWords, kCurrencyWords, kMultiplierWords,
     kSideWords,     kTradeWords,    kBuyWords,           kSellWords,   kClosingWords,  kTotalWords,
     kCashWords,     kDetailWords,   kCoinWords,          kPageWords,   kRowWords,      kBondWords,
-    kContractWords, kWarningWords};
+    kContractWords, kDebtWords,     kWarningWords};
 
 }  // namespace kestrel::proposer

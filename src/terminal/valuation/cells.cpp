@@ -26,6 +26,26 @@ bool take_out(std::string& text, std::string_view part) {
   return at != std::string::npos;
 }
 
+/// Accented letters have several plain spellings, so they are left out. So is an article.
+std::vector<std::string> words_of_name(std::string_view name) {
+  std::vector<std::string> words = words_of(name);
+  for (std::string& word : words) {
+    if (std::ranges::any_of(word, is_small))
+      std::erase_if(word, [](char byte) { return (byte & 0x80) != 0; });
+  }
+  std::erase(words, "the");
+  return words;
+}
+
+/// As INTL is for International.
+bool is_short_for(std::string_view brief, std::string_view word) {
+  if (brief.size() < 3 || brief.front() != word.front()) return brief == word;
+  for (const char letter : word) {
+    if (brief.starts_with(letter)) brief.remove_prefix(1);
+  }
+  return brief.empty();
+}
+
 }  // namespace
 
 std::string currency_code(std::string_view text) {
@@ -128,6 +148,16 @@ std::vector<std::string> words_of(std::string_view text) {
   }
   if (words.back().empty()) words.pop_back();
   return words;
+}
+
+bool are_alike_names(std::string_view one, std::string_view other) {
+  const auto leads_in = [](const std::vector<std::string>& first, const std::vector<std::string>& second) {
+    return !first.empty() && !second.empty() &&
+           (is_short_for(first.front(), second.front()) || std::ranges::count(second, first.front()) > 0);
+  };
+  const std::vector<std::string> words = words_of_name(one);
+  const std::vector<std::string> others = words_of_name(other);
+  return leads_in(words, others) || leads_in(others, words);
 }
 
 std::string shape_of(std::string_view cell) {

@@ -46,6 +46,8 @@ bool is_blank(std::string_view cell);
 std::string folded(std::string_view cell);
 /// Its runs of letters and digits, folded.
 std::vector<std::string> words_of(std::string_view text);
+/// Whether the first word of either is in the other, perhaps shortened or without its accents.
+bool are_alike_names(std::string_view one, std::string_view other);
 /// One of the shapes above, or else the cell folded. Amounts and dates may change from file to file.
 std::string shape_of(std::string_view cell);
 /// The row's words, with dates and numbers left to vary, and then <number> or <zero> if it has figures. The

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <span>
 
 #include "base/csv/placeholder.h"
 #include "base/record/text.h"
@@ -19,6 +20,7 @@ constexpr double kNearRatio = 1.25;
 /// A value over quantity times price, which may differ by accrued interest or the time of day.
 constexpr double kMostMisfit = 1.1;
 constexpr std::size_t kMostFailedTotals = 100;
+constexpr std::size_t kMostRatedRows = 2000;
 constexpr const char* kCutRow = "the file ends in the middle of this row";
 
 bool is_within(double ratio, double most) { return ratio < most && ratio > 1 / most; }
@@ -131,6 +133,7 @@ class Checker {
         rates_[line.price_currency()].push_back(*misfit);
       if (line.quote.listed && line.quote.currency.empty() && !line.currency.empty())
         unchecked_currencies_.insert(line.currency);
+      if (line.quote.listed) currencies_.insert(line.quote.currency);
       ++widths_[&line.table][line.row.width];
     });
     const auto is_dollar = [](const std::string& code) { return is_same_currency("$", code); };
@@ -347,26 +350,30 @@ class Checker {
     const Column& next = line.table.columns[width];
     const bool lacks_figures = !line.use.price && !line.use.value && !next.values.contains(kBlank);
     const bool is_short = rows == 1 || width < widths_.at(&line.table).rbegin()->first;
-    const bool is_cut = !next.header.empty() && (lacks_figures || (is_short && !sheet_.ends_in_break));
+    const bool lacks_named_cell =
+        std::ranges::any_of(std::span(line.table.columns).subspan(width),
+                            [](const Column& column) { return !column.header.empty(); });
+    const bool is_cut = lacks_named_cell && (lacks_figures || (is_short && !sheet_.ends_in_break));
     return is_cut ? kCutRow : "";
   }
 
-  /// A new symbol's name passes if the line's figures or the feed's own name bear it out. A name that has
-  /// changed needs the feed's, since it may now say "sold".
+  /// Only the feed's own name bears out a new one. A name that has changed may have no word besides, since it
+  /// may now say "sold".
   void check_name(const Line& line) {
     if (is_blank(line.holding.name) || line.use.is_ruled || line.use.is_aliased ||
         !line.holding.doubt.empty())
       return;
     const auto known = layout_.known.find(line.holding.symbol);
     const bool had_name = known != layout_.known.end() && !known->second.empty();
-    if (had_name ? known->second.contains(folded(line.holding.name)) : line.use.is_borne_out) return;
+    if (had_name && known->second.contains(folded(line.holding.name))) return;
     const std::vector<std::string> words = words_of(line.holding.name);
     const std::string_view feeds_name = market_.name(line.holding.key);
     const std::vector<std::string> feeds_words = words_of(feeds_name);
     const auto is_feeds = [&](const std::string& word) { return std::ranges::count(feeds_words, word) > 0; };
     const bool has_figures = !had_name && (line.use.price || line.use.value);
     if (has_figures && feeds_name.empty() && !market_.awaits_names()) return;
-    if (!words.empty() && (has_figures ? is_feeds(words.front()) : std::ranges::all_of(words, is_feeds)))
+    if (!words.empty() &&
+        (has_figures ? are_alike_names(line.holding.name, feeds_name) : std::ranges::all_of(words, is_feeds)))
       return;
     reading_.news.push_back({News::Kind::kName, line.index,
                              fmt::format("Line {}: the name {} is new for {}.", line.row.line,
@@ -410,6 +417,24 @@ class Checker {
     return false;
   }
 
+  /// Whether the values come to the total at the rates that one of the listed columns gives.
+  [[nodiscard]] bool adds_up_at_rates(double total, std::size_t index) const {
+    const std::optional<std::size_t> table = reading_.rows[index].place.table;
+    for (std::size_t column = 0; table && column < layout_.tables[*table].columns.size(); ++column) {
+      if (layout_.tables[*table].columns[column].role != Role::kListed) continue;
+      for (const double power : {1, -1}) {
+        const auto converted = [&](const RowReading& use) {
+          const auto rate =
+              figure_in(sheet_.rows[&use - reading_.rows.data()].cell(column), reading_.decimal_mark);
+          return use.value.value_or(use.worth) *
+                 (rate && rate->amount.positive() ? std::pow(rate->amount.approximate(), power) : 1);
+        };
+        if (adds_up(total, index, converted, false)) return true;
+      }
+    }
+    return false;
+  }
+
   [[nodiscard]] bool total_holds(std::size_t index) const {
     const RowReading& total = reading_.rows[index];
     const auto value_of = [](const RowReading& use) { return use.value.value_or(use.worth); };
@@ -422,7 +447,8 @@ class Checker {
     const bool is_rough =
         std::ranges::none_of(reading_.rows, [](const RowReading& use) { return use.identity && use.value; });
     if (figure == 0 || adds_up(figure, index, held_value_of, is_rough) ||
-        adds_up(figure, index, value_of, false))
+        adds_up(figure, index, value_of, false) ||
+        (currencies_.size() > 1 && sheet_.rows.size() <= kMostRatedRows && adds_up_at_rates(figure, index)))
       return true;
     return (!total.value || sheet_.rows[index].cells.size() <= 2) &&
            (adds_up(figure, index, quantity_of, false) ||
@@ -462,6 +488,7 @@ class Checker {
   Reading& reading_;
   std::map<std::string, std::vector<double>>
       rates_;  ///< That converted values imply, by the price's currency.
+  std::set<std::string> currencies_;
   std::set<std::string> unchecked_currencies_;
   std::map<std::size_t, std::ptrdiff_t> fine_figures_;  ///< How many in each column have over two decimals.
   std::map<const Table*, std::map<std::size_t, std::size_t>> widths_;  ///< How many holdings have each.

@@ -89,9 +89,11 @@ Start start_for(const HoldingsFile& file, FileReader& reader) {
   if (!standard) return saved;
   std::shared_ptr<const Reading> reading = reader.read(*standard);
   const bool has_saved = !saved.layout.tables.empty();
-  const bool is_disputed =
-      has_saved && (saved.reading->holdings != reading->holdings ||
-                    std::ranges::count(saved.reading->news, News::Kind::kChangedRow, &News::kind) > 0);
+  const auto is_change = [](const News& news) {
+    return news.kind == News::Kind::kChangedRow || news.kind == News::Kind::kMissingLine;
+  };
+  const bool is_disputed = has_saved && (saved.reading->holdings != reading->holdings ||
+                                         std::ranges::any_of(saved.reading->news, is_change));
   if (!reading->news.empty() || is_disputed) return saved;
   // What is confirmed from here replaces the saved layout, so it must keep what that knew.
   return {Basis::kStandard, "", has_saved ? std::move(saved.layout) : std::move(*standard),
@@ -125,7 +127,14 @@ Row shortened(const Row& row) {
   return copy;
 }
 
-Review review_of(const Sheet& sheet, const Reading& reading, Proposal proposal, const Market& market) {
+bool has_text(const Row& row, const std::string& text) {
+  const auto has_it = [&](const std::string& cell) { return folded(cell).find(text) != std::string::npos; };
+  return text.empty() || std::to_string(row.line) == text || std::ranges::any_of(row.cells, has_it);
+}
+
+Review review_of(const HoldingsFile& file, const Reading& reading, Proposal proposal, const Market& market) {
+  const Sheet& sheet = file.sheet;
+  const std::string sought = folded(file.sought);
   Review review{.line_choices = std::move(proposal.line_choices),
                 .questions = std::move(proposal.questions),
                 .unused = std::move(proposal.unused),
@@ -139,7 +148,7 @@ Review review_of(const Sheet& sheet, const Reading& reading, Proposal proposal, 
   for (std::size_t index = 0; index < sheet.rows.size(); ++index) {
     const RowReading& use = reading.rows[index];
     std::size_t& left = odd(use) && odd_left > 0 ? odd_left : others_left;
-    if (left == 0) continue;
+    if (left == 0 || !(use.place.is_header || has_text(sheet.rows[index], sought))) continue;
     --left;
     review.rows.push_back({shortened(sheet.rows[index]), use.place.table, use_of(use)});
   }
@@ -212,7 +221,7 @@ Portfolio settle(const HoldingsFile& file, const Proposer& propose, Market& mark
     portfolio.code = code_of(proposal, start, file.choices, propose, reader);
   }
   if (!is_settled || file.wants_review || is_amiss(*preview, proposal, market))
-    portfolio.review = review_of(file.sheet, *preview, std::move(proposal), market);
+    portfolio.review = review_of(file, *preview, std::move(proposal), market);
   return portfolio;
 }
 
@@ -220,7 +229,9 @@ std::string obstacle_to_confirming(const Portfolio& portfolio, std::string_view 
   if (portfolio.basis != Basis::kUnconfirmed) return {};
   const Review& review = portfolio.review.value();
   if (review.waiting) return "the feed's names have not aired yet, and the file's are checked against them";
-  if (code != portfolio.code) return "the code is of another reading than this one";
+  if (code != portfolio.code)
+    return "the code is of another reading than this one: the file has changed, or its layout was confirmed "
+           "elsewhere";
   if (const auto open = std::ranges::find_if(review.questions, &Question::blocks);
       open != review.questions.end())
     return in_quotes(open->id) + " is still open";

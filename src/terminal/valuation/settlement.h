@@ -40,6 +40,7 @@ struct HoldingsFile {
   SavedLayouts layouts;
   bool wants_review = false;  ///< Even if nothing is amiss.
   bool is_strict = false;     ///< A choice that answers no question is an error.
+  std::string sought;         ///< If given, the review has only the rows with this text or this line number.
 };
 
 /// While the market has keys that are wanted, the result is good only for the keys that it holds.

@@ -49,6 +49,7 @@ DecimalMark decimal_mark_in(const Sheet& sheet, const Layout& layout, const std:
   std::size_t commas = 0;
   std::optional<std::size_t> unclear;
   std::optional<std::size_t> plain;
+  bool may_have_point = false;
   bool may_have_comma = false;
   bool likely_has_comma = false;
   for (std::size_t index = 0; index < places.size(); ++index) {
@@ -61,12 +62,14 @@ DecimalMark decimal_mark_in(const Sheet& sheet, const Layout& layout, const std:
       const bool has_figures =
           columns[column].counts() || (role >= Role::kPrice && role <= Role::kConvertedValue);
       const bool is_amount = may_be_amount(sheet.rows[index], table, column);
-      // An unread cell tells only against the decimal point, by a comma or by several points.
-      if (cell.find(',') == std::string::npos &&
-          std::ranges::count(cell, '.') < (has_figures || is_amount ? 1 : 2))
+      if (cell.find_first_of(".,") == std::string::npos) continue;
+      // Once one unread cell has shown a point, the others can tell only against it.
+      if (may_have_point && !has_figures && !is_amount && cell.find(',') == std::string::npos &&
+          std::ranges::count(cell, '.') < 2)
         continue;
       const std::optional<Figure> by_point = figure_in(cell, '.');
       const std::optional<Figure> by_comma = figure_in(cell, ',');
+      may_have_point = may_have_point || (by_point && !by_comma && any_number_in(cell));
       if (by_comma && !by_point && any_number_in(cell)) {
         may_have_comma = true;
         likely_has_comma = likely_has_comma || cell.find(',') != std::string::npos ||
@@ -80,8 +83,9 @@ DecimalMark decimal_mark_in(const Sheet& sheet, const Layout& layout, const std:
   }
   if ((points > 0) != (commas > 0)) return {points > 0 ? '.' : ',', true};
   if (layout.decimal_mark != 0 && layout.separator == sheet.separator) return {layout.decimal_mark};
-  // Where commas part the cells, a bare point is the decimal mark, unless any cell has a decimal comma.
-  if (!unclear && plain && may_have_comma) return {likely_has_comma ? ',' : '.', false, plain};
+  // Where commas part the cells, unread figures with a point explain a bare one.
+  if (!unclear && plain && (may_have_comma || !may_have_point))
+    return {likely_has_comma ? ',' : '.', false, plain};
   return {commas > points || (commas == points && sheet.separator == ';') ? ',' : '.', false, unclear};
 }
 
