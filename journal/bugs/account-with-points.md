@@ -1,4 +1,4 @@
-# An account number with points makes a quantity a thousandfold
+# An account number with points made a quantity a thousandfold
 
 **Found by** a model tester, on real processes.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `decimal_mark_in` takes several points in any unread cell as a sign of the decimal comma, whatever its column is called.
 
-**Fix.** None has been tried. The bug is open.
+**Fix.** Such a cell still raises the question. It sways the guess only if the number above or below it has another length, as amounts do.
 
-**Test.** `Evidence.AnAccountWithPointsShowsNoDecimalComma`, an expected failure.
+**Cost.** A file of one row whose cost has several points is guessed to have a decimal point.
+
+**Test.** `Evidence.AnAccountWithPointsShowsNoDecimalComma`.

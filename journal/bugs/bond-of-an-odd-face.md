@@ -6,9 +6,10 @@
 
 **Cause.** Only whole hundreds from 1,000 up could be a face, and the feed's name was not read.
 
-**Fix.** A CUSIP or ISIN with a bond's price and a coupon in either name is asked about at any quantity. Without such a name
-it looks just like a share, which is open.
+**Fix.** A CUSIP or ISIN with a bond's price is asked about if either name has a coupon or a year. If the feed has no name for it, so is any
+quantity from 100 up. Under another key, a name with a coupon raises the question. Treating every key with two digits so was tried, and asked about
+hundreds of shares.
 
-**Cost.** A new file with such keys waits for the feed's names.
+**Cost.** In a feed with neither names nor multipliers, a share under its ISIN may be asked about once, unless the file gives its value.
 
-**Test.** `Evidence.ABondOfAnyFaceIsAskedAbout`, with a strict expected failure for a bond without a name.
+**Test.** `Evidence.ABondOfAnyFaceIsAskedAbout`.

@@ -6,8 +6,10 @@
 
 **Cause.** Only a quantity that read two ways raised the question of the decimal mark.
 
-**Fix.** So does the value of a line with no quantity.
+**Fix.** So does any amount of cash. A first fix spared files whose cells are parted by commas, where a bare point passed for the decimal mark.
+That also made 1.5 shares of `1.500`, which 0.4.0 had refused. Such a point now needs another figure to explain it. Cash that alone has three decimals
+is not valued even then.
 
-**Cost.** Such a layout asks once.
+**Cost.** A bare list with a fraction such as `10.523` asks once.
 
-**Test.** `Evidence.CashThatReadsTwoWaysIsAQuestion`.
+**Test.** `Evidence.CashThatReadsTwoWaysIsAQuestion` and `Confirming.ANumberThatEitherMarkExplainsIsAskedAbout`.

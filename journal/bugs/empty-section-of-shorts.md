@@ -6,6 +6,10 @@
 
 **Cause.** A title ends a section only after a row, so that a subtitle does not.
 
-**Fix.** The bug is open. Letting every title end a section [misread subtitles](subtitle-negates-later-longs.md), and was undone.
+**Fix.** A choice on a title within a section holds only below the same titles, with holdings in the same places. Anywhere else it is a
+question, and the new choice `count below` ends a section that has no rows. Letting every title end a section was tried first, and
+[misread subtitles](subtitle-negates-later-longs.md).
 
-**Test.** `RowChoices.AnEmptySectionOfShortsNegatesNoLongs`, an expected failure.
+**Cost.** A file with sections asks once for each new order of its titles.
+
+**Test.** `RowChoices.AnEmptySectionOfShortsNegatesNoLongs` and `ASubtitleOfLongsEndsNoLaterShorts`.

@@ -1,4 +1,4 @@
-# Cash that is cut before its value counts as its price
+# Cash that was cut before its value counted as its price
 
 **Found by** a model tester, on real processes.
 
@@ -6,8 +6,9 @@
 
 **Cause.** Cash without a quantity or a value takes the only number in a column that is read, even its price (`only_number`). An unread figure no longer made that unclear. The check for a cut row looks only at an amount in the last cell, which here is empty.
 
-**Fix.** A figure in the column of prices is the amount only if the line has no other, read or unread. A line that is cut just after its price still counts as that price, which is open and has no test.
+**Fix.** A figure under the prices is the amount only if it is the line's only one, is not 1, and either follows a label directly or stands
+in a table with no values. Any short last row of cash needs its line break.
 
-**Cost.** Cash whose amount stands in the column of prices is not valued beside another number.
+**Cost.** Cash that is typed under the prices, beside an empty value, is not valued.
 
 **Test.** `Evidence.ThePriceOfCashIsNotItsAmount`.

@@ -8,12 +8,12 @@ Short cash was added, and Count on a short row was shown and ignored.
 **Cause.** Choices were offered by row and stored by wording, or by a row with nothing to say whose it was. The first rule that applied to a row
 silenced the rest.
 
-**Fix.** A row's choice is stored with the fingerprint of its file's symbols. `suits_wording` alone decides what may be kept by wording, for
+**Fix.** A row's choice is stored with the fingerprint of its file's symbols and quantities. `suits_wording` alone decides what may be kept by wording, for
 new choices and saved ones, so those of 0.5.0 ask again. Signs and skips apply to cash. A conflict leaves the row unvalued, and says why.
 
 **What failed on the way.** Letting Count win over a side was rejected, since Count also answers other questions and would then turn a short into a long.
 
-**Cost.** Choices on rows are asked again when the portfolio's symbols change. Two portfolios with just the same symbols, and the same
-quantity in that row, still share them.
+**Cost.** Choices on rows are asked again after each trade, with the last choice as the guess. Nothing else tells the next day's file
+from another portfolio of the same symbols.
 
 **Test.** `RowChoices.*`, and three tests in test_page_review.py.

@@ -1,4 +1,4 @@
-# Split cash is still counted in some spellings
+# Split cash was counted in some spellings
 
 **Found by** a model tester, on real processes.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `may_be_one_number` knows only a group of three digits before a point, a space or the cell's end. The width of a row of cash is no doubt by itself.
 
-**Fix.** None has been tried. The bug is open.
+**Fix.** The cells are joined again and given to the parser that reads every other figure. A quantity and a value that differ no longer excuse each other.
 
-**Test.** `Evidence.SplitCashOfAnySpellingIsNotCounted`, an expected failure.
+**Cost.** None on the ordinary files.
+
+**Test.** `Evidence.SplitCashOfAnySpellingIsNotCounted`.

@@ -6,9 +6,9 @@
 
 **Cause.** The shipped layout skipped its totals.
 
-**Fix.** A total must follow the last position. Its figure is still not checked, which is open: the statement repeats totals
-in the base currency with the same wording, and the check has no rates.
+**Fix.** A total must follow the last position, and its figure is checked. The statement repeats each total in its base currency, so a total
+just below one in another currency need only be at a plausible rate.
 
 **Cost.** None on the ordinary files.
 
-**Test.** `Evidence.AStatementNeedsItsTotal`, with a strict expected failure for the missing row.
+**Test.** `Evidence.AStatementNeedsItsTotal`.

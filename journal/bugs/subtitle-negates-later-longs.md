@@ -6,8 +6,9 @@
 
 **Cause.** An unreleased fix made every skipped title end a section (`take_title`), so a subtitle had to repeat its title's choice. That answer was kept by its wording for every file, and not for its portfolio.
 
-**Fix.** That change is undone, so a title ends a section only after a row.
+**Fix.** That change is undone, so `skip` ends a section only after a row. `minus below` and `skip below` are kept by their wording only if
+the title itself says short, sold or trades. Any other holds [below the same titles](empty-section-of-shorts.md).
 
-**Cost.** [An empty section of shorts](empty-section-of-shorts.md) negates the longs below it, as in 0.5.0.
+**Cost.** A title in another language asks again when the titles above it change.
 
-**Test.** `RowChoices.ASubtitleOfShortsNegatesNoLaterLongs`.
+**Test.** `RowChoices.ASubtitleOfShortsNegatesNoLaterLongs` and `ThatOnASubtitleHoldsUnderNoOtherTitle`.

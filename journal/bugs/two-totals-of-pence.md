@@ -1,4 +1,4 @@
-# A conversion to pence gives two totals (open)
+# A conversion to pence gave two totals
 
 **Found by** a model, in [unreleased work](../unreleased-work.md).
 
@@ -6,6 +6,6 @@
 
 **Cause.** The two spellings count as one currency, so neither is converted, but totals are kept by spelling.
 
-**Fix.** None has been tried.
+**Fix.** Both go into the total under the spelling that was asked for.
 
-**Test.** `Valuing.ConvertsBothSpellingsOfPenceToOneTotal` is an expected failure.
+**Test.** `Valuing.ConvertsBothSpellingsOfPenceToOneTotal`.

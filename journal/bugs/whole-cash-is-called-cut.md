@@ -1,4 +1,4 @@
-# Whole cash on a last line without a break is not valued
+# Whole cash on a last line without a break was not valued
 
 **Found by** a model tester, on real processes.
 
@@ -6,6 +6,9 @@
 
 **Cause.** `doubt_of_cash_cells` calls every short last row without a line break cut, even if a closing quote shows that its amount is whole.
 
-**Fix.** None has been tried. The bug is open.
+**Fix.** A closing quote shows that a label's amount is whole. Without one, `Cash,1500` has the very bytes of `Cash,15000` cut short, so it
+stays a doubt, whose message now says to end the line.
 
-**Test.** `Evidence.QuotedCashNeedsNoLastLineBreak`, an expected failure.
+**Cost.** None.
+
+**Test.** `Evidence.QuotedCashNeedsNoLastLineBreak`.

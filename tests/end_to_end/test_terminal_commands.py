@@ -244,11 +244,9 @@ def test_a_watch_converts_at_the_rate_of_its_own_version(make_feed, tmp_path):
     ],
 )
 def test_real_holdings_files(shared_data, make_feed, tmp_path, file, columns, marks, cash):
-    rows = [
-        [row[column] for column in columns]
-        for row in csv.reader(io.StringIO((shared_data / file).read_text()))
-        if len(row) > 9
-    ]
+    table = [row for row in csv.reader(io.StringIO((shared_data / file).read_text())) if len(row) > 9]
+    rows = [[row[column] for column in columns] for row in table]
+    names = {row[0]: row[1].title() for row in table} | {"BRK.B": "Name of BRK.B", "USD": "Name of USD"}
     shares = [
         (ticker, *(Decimal(number.translate(str.maketrans(marks))) for number in numbers))
         for ticker, kind, *numbers in rows
@@ -257,7 +255,7 @@ def test_real_holdings_files(shared_data, make_feed, tmp_path, file, columns, ma
     # The feed spells one ticker its own way, and has a fund whose ticker is that of the cash line.
     listed = [(ticker.replace("BRKB", "BRK.B"), price) for ticker, _, price in shares] + [("USD", 99)]
     records = "symbol,last,currency,name\n" + "".join(
-        f"{key},{price},USD,Name of {key}\n" for key, price in listed
+        f"{key},{price},USD,{names[key]}\n" for key, price in listed
     )
     feed = make_feed(schema=SCHEMA | {"valuation": SCHEMA["valuation"] | {"name": "name"}}, records=records)
     (tmp_path / "aliases.csv").write_text("BRKB,BRK.B\n")

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "terminal/proposer/test_desk.h"
+#include "terminal/valuation/cells.h"
 
 namespace kestrel::valuation {
 namespace {
@@ -115,6 +116,7 @@ TEST(RowChoices, PassToNoOtherPortfolioOfTheSameSymbols) {
   const std::string other = "Symbol,Qty / AAA,100 / BBB,5";
   EXPECT_EQ(desk.confirm(other), "'line 3' is still open");
   EXPECT_EQ(desk.confirm(other, {{"line 3", "count"}}), "1100 USD");
+  EXPECT_EQ(desk.confirm("Symbol,Qty / AAA,30 / BBB,6", {{"line 3", "count"}}), "420 USD");
   EXPECT_EQ(desk.value("Symbol,Qty / AAA,30 / BBB,5"), "200 USD");
   EXPECT_EQ(desk.confirm("Symbol,Qty / AAA,31 / BBB,5"), "'line 3' is still open");
 }
@@ -126,6 +128,11 @@ TEST(Evidence, ANearPriceSettlesNoName) {
   EXPECT_EQ(desk.value("Symbol,Name,Qty,Price / IBM,INTL BUSINESS MACHS,1,100 / DIS,DISNEY WALT CO,1,100 / "
                        "GLE,Societe Generale,1,25"),
             "200 USD; 25 EUR");
+}
+
+TEST(Evidence, ANameMayBeSpacedOtherwise) {
+  EXPECT_TRUE(are_alike_names("WW GRAINGER INC", "W.W. Grainger, Inc. Common Stock"));
+  EXPECT_FALSE(are_alike_names("COTERRA ENERGY INC", "Contura Energy, Inc."));
 }
 
 TEST(Evidence, ATitleAboveTheHeaderIsAskedAbout) {
@@ -282,6 +289,35 @@ TEST(RowChoices, ASubtitleOfLongsEndsNoLaterShorts) {
             "180 USD");
   EXPECT_EQ(desk.confirm(text + " / Funds / KO,1"), "'line 8' is still open");
   EXPECT_EQ(desk.confirm(text + " / Funds / KO,1", {{"line 8", "minus below"}}), "120 USD");
+}
+
+TEST(RowChoices, ATitleWithASumOrAboveTheHeaderIsHeldToItsPlaceToo) {
+  Desk desk;
+  ASSERT_EQ(desk.confirm("Symbol,Qty,Value / Long,,100 / AAA,10,100 / Short,,20 / BBB,1,20",
+                         {{"line 2", "skip"}, {"line 4", "minus below"}}),
+            "80 USD");
+  const std::string turned = "Symbol,Qty,Value / Short,,20 / BBB,1,20 / Long,,100 / AAA,10,100";
+  EXPECT_EQ(desk.confirm(turned), "'line 4' is still open");
+  EXPECT_EQ(desk.confirm(turned, {{"line 4", "count below"}}), "80 USD");
+  const std::string rest = " / Osakkeet / Symbol,Qty / AAA,1";
+  ASSERT_EQ(desk.confirm("Lyhyet" + rest, {{"line 1", "skip"}, {"line 2", "minus below"}}), "-10 USD");
+  EXPECT_EQ(desk.confirm("Pitkät" + rest, {{"line 1", "skip"}}), "'line 2' is still open");
+}
+
+TEST(Evidence, CashIsNotCountedInAnotherUnitThanItsAmountHas) {
+  Desk desk;
+  const std::string held = "Symbol,Qty,Value / AAA,1,10 / Cash EUR,,";
+  ASSERT_EQ(desk.confirm(held + "€500"), "500 EUR; 10 USD");
+  for (const char* amount : {"$540", "500p", "50%"})
+    EXPECT_EQ(desk.value(held + amount), "partial 10 USD") << amount;
+  EXPECT_EQ(desk.confirm(held + "5k"), "'line 3' is still open");
+  EXPECT_EQ(desk.confirm(held + "5k", {{"line 3", "cash EUR"}}), "partial 10 USD");
+}
+
+TEST(Evidence, ASavedDecimalPointYieldsToAFilesCommas) {
+  Desk desk;
+  ASSERT_EQ(desk.confirm("Symbol,Qty,Paid / AAA,1.5,9.50"), "15 USD");
+  EXPECT_EQ(desk.value(R"(Symbol,Qty,Paid / AAA,1.500,"9,50")"), "unconfirmed 15000 USD");
 }
 
 TEST(RowChoices, DollarsPassToNoOtherCountry) {

@@ -365,8 +365,7 @@ void guess_values_of_cash(Draft& draft, std::size_t table, std::size_t number) {
     const auto [key, rule] =
         listing_of(column, draft.sheet.rows[index].cell(number), use.quantity, draft.reading->decimal_mark);
     const bool sells = kSellWords.are(key) || key == "s";
-    const bool matters =
-        sells || has_skips || (has_sides && use.identity && !is_blank(key) && !key.starts_with('<'));
+    const bool matters = sells || has_skips || (has_sides && !is_blank(key) && !key.starts_with('<'));
     if (rule != nullptr || key == kBlank || !matters) continue;
     column.values[key] = {.effect = sells ? Effect::kMinus : Effect::kCount, .open = true};
     draft.reasons[draft.column_id(table, number) + ":" + key] = "is this cash held, owed or left out?";

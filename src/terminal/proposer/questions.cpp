@@ -252,6 +252,7 @@ class Describer {
         : has_number(row)
             ? with_cash({"skip"}, {"total"})
             : std::vector<std::string>{"skip", "minus below", "skip below", "count below", "header"};
+    if (use.is_in_section && !use.identity && !use.is_title) choices.emplace_back("count below");
     // A line that fails a check has no choice yet, and blocks nothing: it is left out, and the total is
     // partial.
     add({.id = id,

@@ -44,6 +44,9 @@ bool looks_like_cash(const Draft& draft, std::size_t index) {
 bool suits_wording(Draft& draft, std::size_t index, const Rule& rule) {
   const RowReading& use = draft.reading->rows[index];
   const Row& row = draft.sheet.rows[index];
+  // Any other such title may be a subtitle, which means something else in another section.
+  if (rule.effect_below().value_or(Effect::kCount) != Effect::kCount)
+    return heads_shorts(row.cells.front()) || kTradeWords.are(row.cells.front());
   if (!use.place.table) return true;
   const bool is_like_cash = looks_like_cash(draft, index);
   switch (rule.effect) {
@@ -59,10 +62,6 @@ bool suits_wording(Draft& draft, std::size_t index, const Rule& rule) {
     case Effect::kTimes:
       return use.identity && use.holding &&
              !doubt_of_multiplier(draft.reading->holdings[*use.holding], row, use, draft.market).empty();
-    // Any other such title may be a subtitle, which means something else in another section.
-    case Effect::kMinusBelow:
-    case Effect::kSkipBelow:
-      return heads_shorts(row.cells.front()) || kTradeWords.are(row.cells.front());
     default:
       if (use.identity) return rule.effect == Effect::kSkip && !is_like_cash && is_trailer(draft, index);
       // A balance of another day is told apart by its wording.
@@ -88,6 +87,14 @@ const Rule* lapsed_rule_of(const Draft& draft, const RowReading& use) {
     if (use.is_title || (is_same_row && row.portfolio == key.portfolio)) return &saved->second;
   }
   return nullptr;
+}
+
+/// A title, or a line of figures just above a holding, such as a title with its sum.
+bool may_end_section(const Draft& draft, std::size_t index, const Rule& rule) {
+  const std::vector<RowReading>& rows = draft.reading->rows;
+  return rows[index].is_title ||
+         (!rows[index].identity && !rule.holds_something() && rows[index].line_key != kNumber &&
+          index + 1 < rows.size() && rows[index + 1].identity);
 }
 
 /// A title in a section may end it or belong to it, and its wording does not say which.
@@ -146,17 +153,17 @@ void set_rule(Draft& draft, std::size_t index, const Guess& guess) {
 void forget_changed_rows(Draft& draft) {
   if (draft.layout.rows.empty()) return;
   std::set<RowIdentity> met;
-  std::map<std::string_view, std::string_view> others;  // By subject.
+  std::set<std::string_view> subjects;
   for (const RowReading& use : draft.reading->rows) {
     if (use.place.is_header) continue;
-    others.emplace(use.own_key().subject(), use.own_key().others);
+    subjects.insert(use.own_key().subject());
     if (use.has_own_rule) met.insert(own_rule_of(draft.layout, use)->first);
   }
   std::erase_if(draft.layout.rows, [&](const auto& entry) {
     const RowIdentity& row = entry.first;
-    const auto present = others.find(row.subject());
-    return (row.portfolio.empty() || row.portfolio == draft.reading->portfolio) && present != others.end() &&
-           (row.others.empty() || row.others == present->second) && !met.contains(row);
+    // One that names the other rows' quantities may be another portfolio's.
+    return (row.portfolio.empty() || row.portfolio == draft.reading->portfolio) && row.others.empty() &&
+           subjects.contains(row.subject()) && !met.contains(row);
   });
 }
 
@@ -216,7 +223,7 @@ void reconcile_rows(Draft& draft) {
     if (!use.is_ruled) continue;
     const Rule rule = *rule_of(draft.layout, use);
     const bool is_left_out = use.effect == Effect::kSkip && rule.holds_something();
-    if (use.is_title && use.is_in_section) {
+    if (use.is_in_section && may_end_section(draft, index, rule)) {
       reconcile_title(draft, index, rule);
     } else if (rule.open && rule.effect == Effect::kCount && use.effect == Effect::kMinus) {
       set_own_rule(draft, index, {{.effect = Effect::kMinus, .open = true}});

@@ -172,6 +172,8 @@ std::optional<Guess> guess_line(const UnruledRow& line) {
       !kCashWords.in(text))
     return open_guess(Effect::kUnclear, "it has a symbol and no quantity");
   if (!line.use.line_key.ends_with(kNumber)) {
+    if (line.use.value.value_or(0) != 0)
+      return open_guess(Effect::kUnclear, "it has a value with a unit that is not known");
     if (kTradeWords.are(text)) return open_guess(Effect::kSkipBelow, "are the rows below it held?");
     if (!line.is_above_holdings && (text.size() > kLongestLabel || !kWarningWords.in(text)))
       return Guess{{Effect::kSkip}};
@@ -206,7 +208,7 @@ std::string currency_of_cash(const Row& row, const Table& table, const RowReadin
 std::string doubt_of_identity(const Holding& holding, const RowReading& use, Market& market) {
   if (kCoinWords.are(holding.key) && !use.is_borne_out)
     return "a coin, or a fund or a company with its ticker?";
-  if (is_blank(holding.name)) return {};
+  if (is_blank(holding.name) || holding.name == holding.symbol) return {};
   const std::string_view name = market.name(holding.key);
   if (!name.empty() && !are_alike_names(holding.name, name)) return "the feed calls it " + in_quotes(name);
   const bool warns = !use.is_borne_out && kWarningWords.in(holding.name) && !kWarningWords.in(name);

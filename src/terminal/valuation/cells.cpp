@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <numeric>
 
 #include "base/csv/column_name.h"
 #include "base/csv/line_pattern.h"
@@ -15,6 +16,7 @@ namespace {
 constexpr std::string_view kDigits = "0123456789";
 constexpr std::size_t kLongestUnit = 12;
 constexpr std::size_t kLongestDate = 64;
+constexpr std::size_t kStartOfName = 6;
 
 bool is_capital(char letter) { return letter >= 'A' && letter <= 'Z'; }
 bool is_small(char letter) { return letter >= 'a' && letter <= 'z'; }
@@ -157,7 +159,10 @@ bool are_alike_names(std::string_view one, std::string_view other) {
   };
   const std::vector<std::string> words = words_of_name(one);
   const std::vector<std::string> others = words_of_name(other);
-  return leads_in(words, others) || leads_in(others, words);
+  const auto start_of = [](const std::vector<std::string>& some) {
+    return std::accumulate(some.begin(), some.end(), std::string()).substr(0, kStartOfName);
+  };
+  return start_of(words) == start_of(others) || leads_in(words, others) || leads_in(others, words);
 }
 
 std::string shape_of(std::string_view cell) {

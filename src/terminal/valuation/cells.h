@@ -46,7 +46,7 @@ bool is_blank(std::string_view cell);
 std::string folded(std::string_view cell);
 /// Its runs of letters and digits, folded.
 std::vector<std::string> words_of(std::string_view text);
-/// Whether the first word of either is in the other, perhaps shortened or without its accents.
+/// Whether they start alike, or the first word of either is in the other. Accents and spacing may differ.
 bool are_alike_names(std::string_view one, std::string_view other);
 /// One of the shapes above, or else the cell folded. Amounts and dates may change from file to file.
 std::string shape_of(std::string_view cell);

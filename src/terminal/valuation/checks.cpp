@@ -174,7 +174,7 @@ class Checker {
     return !reading_.shows_mark || fine->second < 2;
   }
 
-  std::string_view doubt_of_cash_cells(std::size_t index, const Amount& amount) {
+  std::string_view doubt_of_cash_cells(std::size_t index, const Holding& cash) {
     static const Table kNone;
     const Row& row = sheet_.rows[index];
     const RowReading& use = reading_.rows[index];
@@ -182,10 +182,17 @@ class Checker {
     if (is_cut_cash(index, table))
       return "the file may be cut in this row: if it is whole, end it with a line break";
     std::vector<std::size_t> columns;
+    std::size_t in_other_units = 0;
     for (std::size_t column = 0; column < row.cells.size(); ++column) {
       const std::optional<Figure> figure = figure_in(row.cell(column), reading_.decimal_mark);
-      if (figure && (figure->amount == amount || -figure->amount == amount)) columns.push_back(column);
+      if (!figure || (figure->amount != cash.quantity && -figure->amount != cash.quantity)) continue;
+      columns.push_back(column);
+      if (!figure->unit.empty() && !is_same_currency(currency_of_mark(figure->unit), cash.key) &&
+          currency_code(figure->unit) != cash.key)
+        ++in_other_units;
     }
+    if (in_other_units > 0 && in_other_units == columns.size() && cash.quantity.sign() != 0)
+      return "its amount has another currency or unit than the one that was chosen";
     const auto has = [&](Role role) { return any_number_in(row.cell(table.find(role))).has_value(); };
     const bool has_rate =
         has(Role::kQuantity) && (has(Role::kConvertedValue) || (use.price && has(Role::kValue)));
@@ -208,7 +215,7 @@ class Checker {
     if (!use.holding || reading_.holdings[*use.holding].kind != Holding::Kind::kCash) return;
     Holding& holding = reading_.holdings[*use.holding];
     use.worth = holding.quantity.approximate();
-    holding.doubt = doubt_of_cash_cells(index, holding.quantity);
+    holding.doubt = doubt_of_cash_cells(index, holding);
     if (!use.quantity || !use.value || use.quantity->sign() == 0) return;
     const Table& table = layout_.tables[use.place.table.value()];
     const std::optional<std::size_t> converted =

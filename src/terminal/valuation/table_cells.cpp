@@ -82,7 +82,9 @@ DecimalMark decimal_mark_in(const Sheet& sheet, const Layout& layout, const std:
     }
   }
   if ((points > 0) != (commas > 0)) return {points > 0 ? '.' : ',', true};
-  if (layout.decimal_mark != 0 && layout.separator == sheet.separator) return {layout.decimal_mark};
+  const bool belies_layout = layout.decimal_mark == '.' && likely_has_comma && !may_have_point && points == 0;
+  if (layout.decimal_mark != 0 && layout.separator == sheet.separator && !belies_layout)
+    return {layout.decimal_mark};
   // Where commas part the cells, unread figures with a point explain a bare one.
   if (!unclear && plain && (may_have_comma || !may_have_point))
     return {likely_has_comma ? ',' : '.', false, plain};

@@ -1,0 +1,13 @@
+# Cash was counted in another currency than its amount's
+
+**Found by** a model, which tried variants of confirmed files.
+
+**How it showed.** After `Cash EUR,,€500` was confirmed, `Cash EUR,,$540` counted as 540 EUR in a complete total. So did pence and a percentage.
+
+**Cause.** The currency came from the line's first code, and the amount's own sign was dropped.
+
+**Fix.** Cash whose amount has another sign or unit is not valued.
+
+**Cost.** None on the ordinary files.
+
+**Test.** `Evidence.CashIsNotCountedInAnotherUnitThanItsAmountHas`.
