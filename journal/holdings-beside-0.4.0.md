@@ -1,0 +1,19 @@
+# Holdings that 0.4.0 doubted
+
+Release 0.5.0 replaced the reader of holdings, and testers found totals that were right or doubted in 0.4.0 and wrong since. So a model ran both
+readers on every holdings file in the unit tests and collections of both releases, with the same market, options and aliases, and with nothing confirmed.
+There were 1,970 distinct files: 1,529 from 0.4.0's tests, and 1,859 from today's. Files over 100 kB and those written inside other tests were left out.
+
+| | Complete today | Unconfirmed, partial or refused today |
+|---|---|---|
+| 0.4.0 doubted or refused it | 1 | 1,047 |
+| 0.4.0 called it complete | 84 | 838 |
+
+The one is right: pending activity in Fidelity's layout, which 0.4.0 did not count. The first run had a second, and that was a bug: `2.000` shares between
+commas [passed for 2](bugs/cash-that-reads-two-ways.md). The 84 have the same amounts in both. Two of them no longer take a currency from the file when the feed has none.
+
+The model then wrote 34 new sheets, which are in `tests/holdings/homemade.txt`. None was wrong and complete. At first 28 gave their number at
+first try, and 30 do now that a bare `S` beside `L`, and a date under `Sold on`, are guessed as they are meant. Ten need a choice on a line or a column.
+
+A real iShares file was valued in a feed of 490 of its shares, under Nasdaq's names of 2020. Comparing names raised 11 questions, and 2 once spacing
+was ignored. One of those is another company, since Coterra has taken Contura's ticker.
