@@ -1,8 +1,10 @@
 """Open faults of the clients and connectors, as strict expected failures. Each has a file in journal/bugs."""
 
 import contextlib
+import fcntl
 import os
 import signal
+import socket
 import subprocess
 import sys
 import threading
@@ -12,7 +14,7 @@ import pytest
 
 import kestrel
 import publisher_rig
-from harness import BUILD, DEADLINE_S, KESTREL, wait_until
+from harness import BUILD, DEADLINE_S, KESTREL, SCHEMA, wait_until
 from terminal_daemon import Daemon
 
 
@@ -170,3 +172,72 @@ def test_an_empty_sheet_names_a_silent_publisher(make_feed, tmp_path):
             assert response.status == 200
             if b"silent publisher quotes" not in response.read():
                 pytest.fail("the sheet has no caution")
+
+
+LOCAL_VALUATION = """
+import kestrel, locale, sys
+locale.setlocale(locale.LC_NUMERIC, "comma")
+assert locale.localeconv()["decimal_point"] == ","
+with kestrel.Terminal(sys.argv[1]) as terminal:
+    try:
+        print(terminal.portfolio("symbol,quantity\\nK0001,100\\n").value().totals["USD"])
+    except kestrel.Refused as error:
+        print(error)
+"""
+
+
+@known_fault("the rules' numbers are checked with std::stod, which follows the program's locale")
+def test_a_program_whose_locale_has_a_decimal_comma_values_a_portfolio(make_feed, tmp_path, monkeypatch):
+    feed = make_feed(schema={**SCHEMA, "valuation": {**SCHEMA["valuation"], "default_multiplier": 0.01}})
+    letters = "".join(f"<U{code:04X}> \\x{code:02x}\n" for code in range(128))
+    (tmp_path / "letters").write_text(f"<code_set_name> ANSI_X3.4-1968\nCHARMAP\n{letters}END CHARMAP\n")
+    numbers = 'LC_NUMERIC\ndecimal_point ","\nthousands_sep ""\ngrouping -1\nEND LC_NUMERIC\n'
+    command = "localedef", "--force", "--charmap", tmp_path / "letters", tmp_path / "comma"
+    subprocess.run(command, input=numbers, text=True)  # Its status tells of the parts that are left out.
+    monkeypatch.setenv("LOCPATH", str(tmp_path))
+    with python(LOCAL_VALUATION, feed.terminal_config) as program:
+        said = program.communicate(timeout=DEADLINE_S)[0]
+    if "may have been rounded" in said:
+        pytest.fail(said)
+    assert said == "1.25\n"
+
+
+@known_fault("a program waits for the daemon that claims its folder, though it cannot speak to that one")
+def test_a_program_reads_beside_its_users_daemon_of_another_release(feed, tmp_path):
+    with kestrel.Terminal(feed.terminal_config):
+        (door,) = tmp_path.glob("state/**/*.socket")
+    # What such a daemon holds: the folder, the claim, and a door whose name has another protocol's digest.
+    with contextlib.ExitStack() as held:
+        folder = os.open(door.parent, os.O_RDONLY)
+        held.callback(os.close, folder)
+        fcntl.flock(folder, fcntl.LOCK_EX)
+        fcntl.lockf(held.enter_context(open(door.with_name(f"{door.parent.name}.claim"), "w")), fcntl.LOCK_EX)
+        other_door = f"/proc/self/fd/{folder}/{door.name.rpartition('-')[0]}-00000000.socket"
+        held.enter_context(socket.create_server(other_door, family=socket.AF_UNIX))
+        try:
+            assert held.enter_context(kestrel.Terminal(feed.terminal_config)).read(["K0001"], timeout=45)
+        except kestrel.Stale as error:
+            assert error.progress.cause == "no_terminal"
+            pytest.fail(str(error))
+
+
+SIGNALLED_PUBLISHER = """
+import kestrel, signal, sys
+with kestrel.Publisher(sys.argv[1:]) as publisher:
+    print("connected")
+    def show_life(*_):
+        publisher.alive()
+        signal.setitimer(signal.ITIMER_REAL, 0.001)
+    signal.signal(signal.SIGALRM, show_life)
+    show_life()
+    for _ in range(3000):
+        publisher.send()
+    signal.signal(signal.SIGALRM, signal.SIG_IGN)
+"""
+
+
+@known_fault("a signal's handler may run while its own thread holds the publisher's lock")
+def test_a_signals_handler_may_call_a_publisher(feed):
+    with python(SIGNALLED_PUBLISHER, address(feed)) as program:
+        assert program.stdout.readline() == "connected\n"
+        fail_unless_it_ends(program)

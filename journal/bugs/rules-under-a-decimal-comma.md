@@ -1,0 +1,14 @@
+# A program whose locale has a decimal comma could value nothing
+
+**Found by** a model tester, on real processes.
+
+**How it showed.** A feed's rules had `"default_multiplier": 0.01`. Under `LC_ALL=de_DE.UTF-8`, a Java program's
+valuation was refused, since "0.01 may have been rounded". Under `LC_ALL=C` it had the right total.
+
+**Cause.** `may_be_rounded` in `pricing_rules.cpp` spells the number with a point, and reads it back with `std::stod`,
+which follows the process's locale. Java sets that from the environment by itself.
+
+**Fix.** None has been tried.
+
+**Test.** `test_a_program_whose_locale_has_a_decimal_comma_values_a_portfolio` in
+`tests/end_to_end/test_open_connector_faults.py` is an expected failure.
