@@ -20,6 +20,8 @@ TEST_P(QuickSeeds, KeepEveryPromise) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Simulation, QuickSeeds, testing::Range(1, 7));
+// In each of these, a terminal is asked for a channel that has fallen behind its others.
+INSTANTIATE_TEST_SUITE_P(Channels, QuickSeeds, testing::Values(48, 53, 74, 84));
 
 TEST(Simulation, ASeedReplaysExactly) { EXPECT_TRUE(simulate(7) == simulate(7)); }
 
