@@ -11,7 +11,10 @@ again. Only errors of queued commands are noted on the way, and the broadcaster 
 of its refusals takes a round of its own. With 4,096 batches unanswered there were about four rounds a second, so the
 backlog keeps itself going.
 
-**Fix.** None has been tried.
+**On the way.** Sending only 32 batches behind a refusal left the two prices 18.2 and 20.7 s old, since each refusal still took a round. That was taken out.
 
-**Test.** `test_refused_ticks_do_not_hold_up_the_others_one_by_one` in `tests/end_to_end/test_open_connector_faults.py`
-is an expected failure.
+**Fix.** A batch behind a hole is told of a key that its publisher may not list, so one round finds all of those. The two prices were then 1.5 and 1.8 s old, in one run each on a busy machine.
+
+**Cost.** The broadcaster looks up the keys of such batches. A refusal for a record's length still takes a round of its own.
+
+**Test.** `test_refused_ticks_do_not_hold_up_the_others_one_by_one`.

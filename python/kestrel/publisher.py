@@ -94,9 +94,11 @@ class _Batch:
                 errors.append(queued)
             self.heard = time.monotonic()
         reply = await read_reply(reader)
-        return (
-            _BadCommand(errors[0]) if isinstance(reply, ErrorReply) and reply.code == "EXECABORT" else reply
-        )
+        if not isinstance(reply, ErrorReply):
+            return reply
+        if reply.code == "EXECABORT":
+            return _BadCommand(errors[0])
+        return _BadCommand(reply) if reply.endswith("may not list one") else reply
 
 
 class _Denied(ConnectionError):

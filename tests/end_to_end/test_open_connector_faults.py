@@ -69,7 +69,6 @@ def test_a_publisher_finds_a_server_by_name_after_the_main_thread_has_ended(feed
     assert said == "connected\n"
 
 
-@known_fault("each refusal costs a round of its own, in which every later batch is sent again")
 def test_refused_ticks_do_not_hold_up_the_others_one_by_one(make_feed):
     feed = make_feed("--publisher", "quotes")
     publisher_rig.publisher(feed, "set", "quotes", "--may-list", "false")

@@ -31,9 +31,7 @@ CommandResult PendingChanges::run(const Schema& schema, const CommandView& comma
 
 std::uint32_t PendingChanges::set(const Schema& schema, const CommandView& command, Effort& effort) {
   if (!listed_ && command.keeps_listing) return 0;
-  if (!listed_ && !command.may_list)
-    throw InputError("the feed has no key " + in_quotes(command.key) +
-                     ", and this publisher may not list one");
+  if (!listed_ && !command.may_list) throw InputError(refusal_to_list(command.key));
   if (!listed_) check_key(command.key);
   bool grew = false;
   std::uint32_t gained = 0;

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/record/limits.h"
+#include "base/record/text.h"
 
 namespace kestrel::store {
 
@@ -23,6 +24,10 @@ void check_record_size(const Row& row) {
   std::size_t bytes = 0;
   for (const Value& value : row) bytes += plain_bytes(value);
   check_record_size(bytes);
+}
+
+std::string refusal_to_list(std::string_view key) {
+  return "the feed has no key " + in_quotes(key) + ", and this publisher may not list one";
 }
 
 }  // namespace kestrel::store

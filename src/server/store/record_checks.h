@@ -19,5 +19,7 @@ inline void check_value_type(const Schema& schema, std::size_t field, ValueView 
 }
 void check_record_size(std::size_t bytes);
 void check_record_size(const Row& row);
+/// The Python publisher knows it by its last words.
+std::string refusal_to_list(std::string_view key);
 
 }  // namespace kestrel::store
