@@ -55,7 +55,6 @@ def sell(feed, folder, numbers, days):
     seats(feed, "apply", folder / "seats.csv")
 
 
-@known_fault("a server measures its pause by the stamps, which stall after the feed clock is set back")
 def test_a_write_that_waited_out_a_pause_is_refused_after_the_clocks_were_ahead(make_feed, tmp_path):
     feed = make_feed(servers=3, start=False)
     restart_with_clocks(feed, tmp_path, "+1h")

@@ -136,7 +136,7 @@ void InflightBatches::applied(const sequencer::Entry& entry, Instant now, Replie
     offered_ = 0;
   }
   version_ = entry.commit.version;
-  const bool lapsed = replay_.replays(entry.commit.time, now);
+  const bool lapsed = replay_.replays(entry.commit.reading(), now);
   if (lapsed) {
     outdated_ = last_ticket_;
     ++lapses_;
