@@ -63,13 +63,14 @@ class ServerChannels : public testing::Test {
   std::string_view kinds = "FOS";  ///< Those that each batch writes.
   std::unique_ptr<Exchange> exchange;
 
- private:
   static std::string key(char kind, std::size_t number) { return fmt::format("{}{:04}", kind, number); }
   std::string noise(std::size_t size) {
     std::string text(size, ' ');
     for (char& letter : text) letter = static_cast<char>('!' + dice.below(90));
     return text;
   }
+
+ private:
   Batch next_batch() {
     Batch batch;
     for (const char kind : kinds) {
@@ -145,6 +146,26 @@ TEST_F(ServerChannels, NoKeyMovesToAChannelThatIsNotHeard) {
   cut_everywhere({});
   EXPECT_TRUE(run_until(20s, [&] { return !filling(); }));
   exchange->check_stores();
+}
+
+TEST_F(ServerChannels, ASplitCopiesItsKeysThoughAnotherChannelFillsTheLink) {
+  kinds = "S";
+  start();
+  const auto flood = [&] {
+    Batch batch;
+    for (int writes = 0; writes < 10; ++writes) {
+      const std::string share = key('S', dice.below(kKeysOfKind));
+      batch.commands.push_back({.key = share, .fields = {{2, noise(200)}}});
+    }
+    exchange->publishing().publish_on(0, std::move(batch), now);
+    run(6ms);
+  };
+  for (const Time end = now + 5s; now < end;) flood();
+  begin_split();
+  const std::uint64_t acknowledged = exchange->publishing().acknowledged();
+  const auto copied = [&] { return stores().channels().has(2) ? stores()[2].record_count() : 0; };
+  for (const Time end = now + 60s; copied() < kKeysOfKind / 2; flood()) ASSERT_LT(now, end) << copied();
+  EXPECT_GT(exchange->publishing().acknowledged(), acknowledged + 20);
 }
 
 }  // namespace

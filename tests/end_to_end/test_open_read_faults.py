@@ -27,7 +27,6 @@ def test_a_range_that_is_left_out_holds_the_keys_of_a_cyrillic_prefix(make_feed,
         pytest.fail(f"{omission} is not the channel's range")
 
 
-@known_fault("a channel's models wait for all the lists of words, which air in 3% of that channel's share")
 def test_a_new_terminal_reads_a_small_channel_of_a_feed_with_words_in_a_few_cycles(make_feed, tmp_path):
     dice = random.Random(1)
     words = ["".join(dice.choices(string.ascii_lowercase, k=10)) for _ in range(3000)]
@@ -79,7 +78,6 @@ def test_a_kept_record_that_the_live_code_cannot_pack_is_answered_at_once(make_f
             pytest.fail("the longer records wait for the air")
 
 
-@known_fault("old values get a fifth of their own channel's air, however idle the link is")
 def test_a_snapshot_outlasts_a_removal_in_a_small_channel(make_feed, tmp_path):
     dice, small = random.Random(1), [f"A{n:03}" for n in range(900)]
     records = "symbol,bid,token\n" + "".join(

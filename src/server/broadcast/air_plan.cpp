@@ -66,7 +66,7 @@ bool market_fits(const AirSettings& settings, const AirLoad& load) {
 double history_share(const AirSettings& settings, const AirLoad& load, double for_shares) {
   const double need = std::reduce(load.old_values_now.begin(), load.old_values_now.end());
   const bool is_needed = need > kUsualHistoryShare * for_shares;
-  const bool suffices = need <= kRaisedHistoryShare * load.link;
+  const bool suffices = need <= kRaisedHistoryShare * load.link * load.history_scale;
   return settings.history_share.value_or(
       (market_fits(settings, load) || is_needed) && suffices ? kRaisedHistoryShare : kUsualHistoryShare);
 }
@@ -176,14 +176,16 @@ Duration announced_cycle(Duration longest_wait) {
 
 AirPlan plan_air(const AirSettings& settings, const AirLoad& load) {
   const double for_shares = std::min(load.link, load.free * kSharesUnderPressure);
+  const double for_history = std::max(for_shares, load.free * load.history_scale);
   double old_values = 0;
-  AirPlan plan{.models = load.free * kModelsShare,
+  AirPlan plan{.models = load.free * kModelsShare * load.models_scale,
                .windows = load.free * kWindowsShare,
                .hot = std::max(settings.hot_share * for_shares, 1.0),
                .most_model_bytes = static_cast<std::size_t>(
                    std::clamp(load.link * kModelSeconds, kLeastModelBytes, kMostModelBytes)),
-               .history = plan_history(history_share(settings, load, for_shares) * for_shares,
+               .history = plan_history(history_share(settings, load, for_history) * for_history,
                                        market_fits(settings, load), load, old_values)};
+  plan.upkeep = load.models_and_windows + old_values;
   const double others = load.models_and_windows + load.hot + old_values;
   const auto turn = [&](double quick_weight) {
     turn_disks(std::max(load.free - others, load.free / 8), load.disk_bytes, quick_weight, plan);

@@ -39,6 +39,8 @@ struct AirLoad {
   double models_and_windows = 0;  ///< What those take.
   double terminal_overhead = 0;   ///< The bytes that a terminal needs for models and packets on their way.
   GroupSet history_groups = 0;    ///< Those whose old values have been airing, and have not been given up.
+  double models_scale = 1;        ///< As in LinkShare.
+  double history_scale = 1;
 };
 
 /// Which old values air, and how fast.
@@ -69,6 +71,7 @@ struct AirPlan {
   std::size_t most_model_bytes = 0;
 
   HistoryPlan history;
+  double upkeep = 0;  ///< What models, windows and old values are expected to take.
   ByDisk<double> disk_air{};
   ByDisk<Duration> periods{};
   Outlook outlook;

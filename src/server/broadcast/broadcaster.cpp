@@ -183,7 +183,9 @@ struct Broadcaster::Parts {
 
   [[nodiscard]] AirLoad load(double bulk_rate) const {
     AirLoad load{.link = pacer.rate() * share.for_pages * bulk.efficiency(),
-                 .free = bulk_rate * bulk.efficiency()};
+                 .free = bulk_rate * bulk.efficiency(),
+                 .models_scale = share.models_scale,
+                 .history_scale = share.history_scale};
     load.terminal_overhead = static_cast<double>(bulk.terminal_bytes());
     for (const Section section : kSections) {
       const double rate = load.reports[section] = steady_changes[section].per_second();
@@ -500,7 +502,8 @@ AirNeed Broadcaster::need() const {
   const double lasting = parts.lasting_rate(kFirstSection) + parts.lasting_rate(kOtherSection);
   return {
       std::max(parts.change_rate(), lasting), parts.report_air.per_second(), parts.schedule.market_bytes(),
-      parts.lasting_changes[kFirstSection].per_second() + parts.lasting_changes[kOtherSection].per_second()};
+      parts.lasting_changes[kFirstSection].per_second() + parts.lasting_changes[kOtherSection].per_second(),
+      parts.schedule.upkeep()};
 }
 
 Backlog Broadcaster::backlog() const {

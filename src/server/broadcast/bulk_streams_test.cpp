@@ -485,5 +485,12 @@ TEST_F(Bulk, SendsNothingThatItHeldWhenClearedAndStartsAgain) {
   EXPECT_EQ(missing(first), 0);
 }
 
+TEST_F(Bulk, CodesOnlyAFewSecondsAheadOnATinyShareOfTheLink) {
+  for (const double packets_per_second : {1.0, 2.0, 5.0}) {
+    streams.plan(packets_per_second, plan_streams(settings, disks, 0), maker);
+    EXPECT_LE(streams.bytes_in_flight() / maker.row_bytes(), 4 * packets_per_second);
+  }
+}
+
 }  // namespace
 }  // namespace kestrel::broadcast

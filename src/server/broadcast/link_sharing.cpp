@@ -11,6 +11,9 @@ using Amounts = ByChannel<double>;
 
 /// Of whatever goes by need, this much is shared equally, so that a tiny or idle channel still works.
 constexpr double kEqualPart = 0.05;
+/// A channel's upkeep leaves it as much again for its pages, up to this part of the air.
+constexpr double kAirForUpkeep = 2;
+constexpr double kMostPartForUpkeep = 0.4;
 /// However busy the reports are, the disks plan with this much of a link or a cap.
 constexpr double kLeastPagesPart = 0.045;
 /// A terminal that keeps its whole market still waits a cycle from power-on. So no channel turns more than
@@ -138,16 +141,26 @@ std::vector<LinkShare> share_link(const AirSettings& link, const ChannelTable& t
   const double kept = std::max(market_bytes / rate, seconds(link.repair_window));
   const Amounts urgency = urgencies(link, table, needs, kept);
   const auto claim = [&](const AirNeed& need) { return need.market_bytes * urgency[&need - needs.data()]; };
-  const Amounts page_rates = divide_within(std::max(free, rate * kLeastPagesPart),
-                                           parts_by(claim, needs, channels), limits, channels);
+  free = std::max(free, rate * kLeastPagesPart);
+  Amounts parts = parts_by(claim, needs, channels);
+  for (const ChannelIndex channel : channels)
+    parts[channel] =
+        std::max(parts[channel], std::min(kAirForUpkeep * needs[channel].upkeep / free, kMostPartForUpkeep));
+  const Amounts page_rates = divide_within(free, parts, limits, channels);
   std::vector<LinkShare> shares;
   for (const ChannelIndex channel : channels) {
     const auto of_own_rate = [&](double part) { return std::min(part / of_link[channel], 1.0); };
-    shares.push_back({.for_repair = of_own_rate(by_changes[channel]),
-                      .for_signatures = of_own_rate(1.0 / static_cast<double>(channels.size())),
-                      .for_pages = of_own_rate((page_rates[channel] + needs[channel].reports) / rate),
-                      .page_rate = page_rates[channel],
-                      .turn_bytes = market_bytes * std::min(by_changes[channel], of_link[channel])});
+    const auto scale_to = [&](double part) {
+      return std::max(std::min(part * free, limits[channel]) / page_rates[channel], 1.0);
+    };
+    shares.push_back(
+        {.for_repair = of_own_rate(by_changes[channel]),
+         .for_signatures = of_own_rate(1.0 / static_cast<double>(channels.size())),
+         .for_pages = of_own_rate((page_rates[channel] + needs[channel].reports) / rate),
+         .models_scale = scale_to(1.0 / static_cast<double>(channels.size())),
+         .history_scale = scale_to(std::max(by_changes[channel], 1.0 / static_cast<double>(channels.size()))),
+         .page_rate = page_rates[channel],
+         .turn_bytes = market_bytes * std::min(by_changes[channel], of_link[channel])});
   }
   share_caches(link, table, needs, kept, shares);
   return shares;

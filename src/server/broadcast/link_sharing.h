@@ -12,6 +12,7 @@ struct AirNeed {
   double reports = 0;          ///< The same with their signatures, parity and repair.
   double market_bytes = 0;     ///< Every record once.
   double lasting_changes = 0;  ///< The first again, but for passing bursts.
+  double upkeep = 0;           ///< The rate of its models and old values, which does not go with its size.
 };
 
 /// What one channel of several plans with. Its reports may still take the whole link for a moment.
@@ -19,7 +20,10 @@ struct LinkShare {
   double for_repair = 1;      ///< The part of its rate by which its repair is sized.
   double for_signatures = 1;  ///< The same for its signatures and beacons.
   double for_pages = 1;       ///< The same for its models, hot records and old values.
-  double page_rate = 0;       ///< What it gets for all but reports and repair.
+  /// A small channel plans its models and its old values as if it had so many times its air.
+  double models_scale = 1;
+  double history_scale = 1;
+  double page_rate = 0;  ///< What it gets for all but reports and repair.
   double turn_bytes =
       0;  ///< The market that would turn as the feed's does, on the link that sizes its repair.
   std::size_t cache_bytes = 0;  ///< Its part of the cache, in the kind of terminal that has least for it.

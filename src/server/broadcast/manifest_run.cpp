@@ -10,6 +10,9 @@ namespace {
 /// too much.
 constexpr double kLongestRunSeconds = 0.2;
 constexpr double kLeastRunPackets = 24;
+/// A page that waits for longer is older than any report that a new terminal has, and so of no use to it.
+constexpr double kLongestWaitSeconds = 2.5;
+constexpr double kFewestRunPackets = 3;
 /// Within that it has so many manifests, or more on a link where these would pass in under the shortest time.
 constexpr double kUsualManifests = 6;
 constexpr double kShortestRunSeconds = 0.025;
@@ -31,7 +34,9 @@ void ManifestRun::plan(double packets_per_second, double loss, std::size_t termi
   const auto entries = [&](bool is_first) {
     return static_cast<double>(maker.manifest_room(is_first) - kHeading) / entry;
   };
-  const double by_time = std::max(packets_per_second * kLongestRunSeconds, kLeastRunPackets);
+  const double least =
+      std::clamp(packets_per_second * kLongestWaitSeconds, kFewestRunPackets, kLeastRunPackets);
+  const double by_time = std::max(packets_per_second * kLongestRunSeconds, least);
   const double wanted = std::max(kUsualManifests, packets_per_second * kShortestRunSeconds / entries(false));
   const double fitting = std::min(wanted, by_time / entries(false));
   most_manifests_ = fitting < 1.5 ? 1 : kManifestsAtOnce * std::lround(fitting / kManifestsAtOnce);

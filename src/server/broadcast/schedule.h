@@ -52,6 +52,8 @@ class Schedule {
   [[nodiscard]] bool airs_all_old_values() const { return plan_.history.groups == ~GroupSet{0}; }
   [[nodiscard]] report_codec::Forms report_forms() const;
   [[nodiscard]] const Outlook& outlook() const { return plan_.outlook; }
+  /// A burst of old values may outlast the changes by which they are planned.
+  [[nodiscard]] double upkeep() const { return std::max(plan_.upkeep, uses_[kHistory].meter.per_second()); }
   /// What it takes to air every page once. It is zero until the pages have been sized up.
   [[nodiscard]] double market_bytes() const {
     return std::reduce(disks_.group_bytes().begin(), disks_.group_bytes().end());

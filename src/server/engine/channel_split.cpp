@@ -5,6 +5,8 @@ namespace {
 
 /// Of the link, counting records before they are coded.
 constexpr double kCopyingShare = 0.2;
+/// While publishers fill the link, it still gets one version in so many. Under a cap it gets fewer.
+constexpr std::size_t kVersionsForEachTurn = 4;
 
 }  // namespace
 
@@ -13,7 +15,11 @@ store::CopyWork ChannelSplit::next_work(const store::ChannelStores& stores, cons
   store::CopyWork work = cursor_.next(stores, static_cast<std::size_t>(kCopyingShare * version_bytes));
   const broadcast::ReportRoom& own = room.channels[work.channel];
   const bool publishers_need_air = own.room < own.largest || room.link.room < room.link.largest;
-  return publishers_need_air ? store::CopyWork() : work;
+  if (work.keys.empty() || !publishers_need_air) return work;
+  if (++versions_waited_ * own.largest < kVersionsForEachTurn * room.link.largest) return {};
+  versions_waited_ = 0;
+  work.goes_first = true;
+  return work;
 }
 
 std::optional<Schema> ChannelSplit::switched_schema(const store::ChannelStores& stores,

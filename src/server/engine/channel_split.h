@@ -22,6 +22,7 @@ class ChannelSplit {
 
  private:
   store::CopyCursor cursor_;
+  std::size_t versions_waited_ = 0;
   std::optional<Version> filled_at_;
 };
 

@@ -242,6 +242,12 @@ Proposal Sequencer::fit(std::vector<Waiting> batches, const store::ChannelStores
         trial.proposal.spent = std::move(batches);
         return std::move(trial.proposal);
       }
+      if (copies && admission.copy_work.goes_first && !batches.empty()) {
+        if (Trial alone = try_out({}, store, retries, admission, true); alone.fits) {
+          waiting_.put_back(std::move(batches));
+          return std::move(alone.proposal);
+        }
+      }
       if (copies || uncouples_alone()) continue;
       if (trial.air > trial.room)
         short_of_room_ |= trial.tight ? ChannelSet::only(*trial.tight) : ChannelSet::every();

@@ -28,7 +28,7 @@ struct Admission {
   std::uint64_t log_memory_bytes = 0;     ///< The most that any member of the log holds.
   FeedTime time;                          ///< Of the last version, if there is one.
   ByChannel<ChannelAdmission> channels;
-  store::CopyWork copy_work;  ///< It goes into the version if that has room beside its batches.
+  store::CopyWork copy_work;                 ///< It goes into the version if that has room.
   std::size_t budget = kLeastVersionBudget;  ///< The weight of batches that there is time for.
 };
 

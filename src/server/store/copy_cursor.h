@@ -11,6 +11,7 @@ struct CopyWork {
   ChannelIndex channel = kRestChannel;
   bool removes = false;
   std::vector<std::string> keys;
+  bool goes_first = false;  ///< Batches wait for the next version, if it has no room beside them.
 };
 
 /// It passes a key only once the committed stores show its work done, and every key that is listed behind it
