@@ -145,7 +145,6 @@ def test_three_distant_sites_go_on_without_the_one_that_leads_the_log(make_sites
         time.sleep(0.2)
 
 
-@known_fault("a server that applies no versions judges the others' by its last rule, and they believe it")
 def test_a_full_disk_does_not_keep_a_returned_site_off(make_feed, small_disk):  # noqa: F811
     _, outside, enter = small_disk
     feed = make_feed("--sites", "A,A,A,A,B", servers=5, start=False)

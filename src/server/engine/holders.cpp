@@ -39,7 +39,8 @@ void Holders::written_by(const std::string& broadcaster) {
 }
 
 void Holders::count() {
-  saved_ = std::max(saved_, rule_.saved(held_));
+  // A later version may have a stricter rule.
+  saved_ = std::max(saved_, std::min(rule_.saved(held_), here_));
   while (!unsaved_.empty() && unsaved_.front().first <= saved_) unsaved_.pop_front();
 }
 
