@@ -7,7 +7,10 @@ of 20. When the handler only set a flag, it hung in none of 20. A handler that c
 
 **Cause.** Python runs a handler on the main thread, which may be holding `Publisher._lock` in `send`.
 
-**Fix.** None has been tried.
+**Fix.** The publisher has no lock. Callers append to a queue, and its own thread numbers the batches. The tester's case then hung in none of 20 runs.
 
-**Test.** `test_a_signals_handler_may_call_a_publisher` in `tests/end_to_end/test_open_connector_faults.py` is an
-expected failure.
+**Rejected.** With a reentrant lock, `close` would still wait for a thread that needs the lock.
+
+**Cost.** A `send` that races a `close` can raise `PublisherStopped` though its batch is applied, as that error allows.
+
+**Test.** `test_a_signals_handler_may_call_a_publisher`.

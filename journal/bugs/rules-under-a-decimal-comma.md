@@ -8,7 +8,6 @@ valuation was refused, since "0.01 may have been rounded". Under `LC_ALL=C` it h
 **Cause.** `may_be_rounded` in `pricing_rules.cpp` spells the number with a point, and reads it back with `std::stod`,
 which follows the process's locale. Java sets that from the environment by itself.
 
-**Fix.** None has been tried.
+**Fix.** It reads the number with `std::from_chars`, which has no locale. No other code of the libraries uses `std::stod` or `strtod`. It costs nothing.
 
-**Test.** `test_a_program_whose_locale_has_a_decimal_comma_values_a_portfolio` in
-`tests/end_to_end/test_open_connector_faults.py` is an expected failure.
+**Test.** `test_a_program_whose_locale_has_a_decimal_comma_values_a_portfolio`.

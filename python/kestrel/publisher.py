@@ -14,6 +14,7 @@ import os
 import ssl
 import threading
 import time
+from collections import deque
 from collections.abc import Callable, Iterable, Mapping
 from concurrent.futures import Future
 from dataclasses import dataclass, field
@@ -67,6 +68,8 @@ class _Batch:
     expires: float = math.inf
     """From then on it is sent without its commands."""
     heard: float = 0
+    answered: bool = False
+    """Its callbacks have run too."""
 
     def refuse(self, reason: str) -> None:
         self.refusal, self.commands, self.hex_fields = str(reason), [], set()
@@ -186,17 +189,18 @@ class Publisher:
         self._timeout = timeout
         self._process = os.getpid()
 
-        # Ctrl-C can leave a Condition locked, and the publisher's thread would then wait for ever.
-        self._lock = threading.Lock()  # It guards this group, to which callers only add batches and waiters.
-        self._waiters: list[SimpleQueue[None]] = []
+        # Callers share this group through single atomic steps. A signal's handler can run between any two,
+        # and would wait for ever for a lock that its own thread held.
+        self._waiters: deque[SimpleQueue[None]] = deque()
         self._run = ""
         self._closing = False
         self._stopped: Optional[Error] = None
-        self._untold: Optional[Refused] = None
-        self._answered = 0
+        self._untold: deque[Refused] = deque()
+        self._unnumbered: deque[_Batch] = deque()
         self._unanswered: dict[int, _Batch] = {}
 
         self._writer: Optional[asyncio.StreamWriter] = None
+        self._answered = 0
         self._sent = 0
         self._wake: Optional[asyncio.Future[None]] = None
         self._failing_since: Optional[float] = None
@@ -240,20 +244,19 @@ class Publisher:
     def flush(self) -> None:
         """Waits for every batch so far. Raises the first refusal of one sent since the last flush."""
         self._check_may_wait()
-        last = self._last_number()
-        self._wait_until(lambda: self._answered >= last)
-        with self._lock:
-            refusal, self._untold = self._untold, None
-        if refusal:
-            raise refusal
+        last = [*self._unnumbered.copy()][-1:] or [*self._unanswered.copy().values()][-1:]
+        self._call_soon(self._transmit)  # Ctrl-C may have come just after a batch was added.
+        self._wait_until(lambda: all(batch.answered for batch in last))
+        with contextlib.suppress(IndexError):
+            raise self._untold.popleft()
 
     def close(self) -> None:
         """Flushes first, along with what callbacks send meanwhile. Other threads can send no more."""
         self._check_may_wait()
         try:
-            with self._lock:
-                self._closing = True
-            self._wait_until(lambda: not self._unanswered)
+            self._closing = True
+            self._call_soon(self._transmit)
+            self._wait_until(self._is_idle)
             self.flush()
         finally:
             self._halt()
@@ -283,47 +286,51 @@ class Publisher:
 
     def _wait_until(self, is_ready: Callable[[], bool]) -> None:
         """Raises if the publisher stops first."""
-        while True:
-            with self._lock:
-                if is_ready():
-                    return
+        while not is_ready():
+            woken: SimpleQueue[None] = SimpleQueue()
+            self._waiters.append(woken)
+            stopped = self._stopped
+            if is_ready():
+                return
+            if stopped:
                 self._check_running()
-                woken: SimpleQueue[None] = SimpleQueue()
-                self._waiters.append(woken)
             woken.get()
 
-    def _last_number(self) -> int:
-        with self._lock:
-            return self._answered + len(self._unanswered)
+    def _is_idle(self) -> bool:
+        """A batch is numbered before it leaves the queue, and a callback adds to that before its batch goes."""
+        answered = self._answered
+        return not (self._unnumbered or self._unanswered) and answered == self._answered
 
-    def _add(self, batch: _Batch) -> int:
-        """Gives its number."""
+    def _call_soon(self, action: Callable[[], None]) -> None:
+        with contextlib.suppress(RuntimeError):  # The loop has closed.
+            self._loop.call_soon_threadsafe(action)
+
+    def _add(self, batch: _Batch) -> None:
         self._check_process()
         batch.outcome.set_running_or_notify_cancel()  # A number cannot be taken back.
         from_callback = threading.current_thread() is self._thread
-        if not from_callback:
-            self._wait_until(lambda: len(self._unanswered) < _MOST_UNANSWERED)
-        with self._lock:
+
+        def check_open() -> None:
             self._check_running()
             if self._closing and not from_callback:
                 raise PublisherStopped("the publisher is closed")
-            # This comes first, so that Ctrl-C leaves no batch that nothing will send.
-            self._loop.call_soon_threadsafe(self._transmit)
-            number = self._answered + len(self._unanswered) + 1
-            self._unanswered[number] = batch
-        return number
+
+        if not from_callback:
+            self._wait_until(lambda: len(self._unnumbered) + len(self._unanswered) < _MOST_UNANSWERED)
+        check_open()
+        self._unnumbered.append(batch)
+        self._call_soon(self._transmit)
+        check_open()  # A stop or a close that began meanwhile may have missed the batch.
 
     def _commit(self, batch: _Batch) -> Optional[Receipt]:
         self._check_may_wait()
         batch.awaited = True
-        number = self._add(batch)
-        self._wait_until(lambda: self._answered >= number)
+        self._add(batch)
+        self._wait_until(lambda: batch.answered)
         return batch.outcome.result()
 
     def _halt(self) -> None:
-        with self._lock:
-            if not self._stopped:
-                self._loop.call_soon_threadsafe(self._cancel)
+        self._call_soon(self._cancel)
         if self._thread.is_alive():
             self._thread.join()
 
@@ -335,9 +342,8 @@ class Publisher:
             self._loop.call_later(_SHORTEST_PAUSE, self._cancel)
 
     def _wake_waiters(self) -> None:
-        with self._lock:
-            while self._waiters:
-                self._waiters.pop().put(None)
+        for _ in range(len(self._waiters)):
+            self._waiters.popleft().put(None)
 
     def _run_loop(self) -> None:
         reason: Error = PublisherStopped("the publisher is closed")
@@ -347,10 +353,9 @@ class Publisher:
             pass
         except BaseException as error:  # A callback may raise SystemExit.
             reason = error if isinstance(error, Error) else PublisherStopped(repr(error))
-        with self._lock:
-            self._stopped = reason
+        self._stopped = reason
         self._wake_waiters()
-        for batch in self._unanswered.values():
+        for batch in [*self._unanswered.values(), *self._unnumbered.copy()]:
             # One has its outcome if its callback exited, and other callbacks may exit too.
             with contextlib.suppress(BaseException):
                 batch.outcome.set_exception(reason)
@@ -421,6 +426,9 @@ class Publisher:
             if isinstance(reply := await batch.read_replies(reader), _BadCommand):
                 batch.refuse(reply)
 
+    def _last_number(self) -> int:
+        return self._answered + len(self._unanswered)
+
     def _next_needs_schema(self) -> bool:
         batch = self._unanswered.get(self._sent + 1)
         return batch is not None and not batch.hex_fields <= self._hex_fields
@@ -442,6 +450,9 @@ class Publisher:
             self._wake_waiters()
 
     def _transmit(self) -> None:
+        for _ in range(len(self._unnumbered)):
+            self._unanswered[self._last_number() + 1] = self._unnumbered[0]
+            self._unnumbered.popleft()
         if self._writer is None:
             return
         requests = []
@@ -484,8 +495,9 @@ class Publisher:
             batch.outcome.set_exception(result)
         else:
             batch.outcome.set_result(result)
-        with self._lock:
-            self._untold = self._untold or untold
-            self._answered += 1
-            del self._unanswered[self._answered]
+        if untold and not self._untold:
+            self._untold.append(untold)
+        batch.answered = True
+        self._answered += 1
+        del self._unanswered[self._answered]
         self._wake_waiters()

@@ -185,7 +185,6 @@ with kestrel.Terminal(sys.argv[1]) as terminal:
 """
 
 
-@known_fault("the rules' numbers are checked with std::stod, which follows the program's locale")
 def test_a_program_whose_locale_has_a_decimal_comma_values_a_portfolio(make_feed, tmp_path, monkeypatch):
     feed = make_feed(schema={**SCHEMA, "valuation": {**SCHEMA["valuation"], "default_multiplier": 0.01}})
     letters = "".join(f"<U{code:04X}> \\x{code:02x}\n" for code in range(128))
@@ -235,7 +234,6 @@ with kestrel.Publisher(sys.argv[1:]) as publisher:
 """
 
 
-@known_fault("a signal's handler may run while its own thread holds the publisher's lock")
 def test_a_signals_handler_may_call_a_publisher(feed):
     with python(SIGNALLED_PUBLISHER, address(feed)) as program:
         assert program.stdout.readline() == "connected\n"

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <charconv>
 #include <cmath>
 #include <nlohmann/json.hpp>
 #include <set>
@@ -18,8 +19,10 @@ using Json = nlohmann::json;
 /// A number with a point passes through a double. That keeps 15 digits, and makes a long row of nines whole.
 bool may_be_rounded(double number) {
   constexpr double kLeastWhole = 1e6;
-  return std::stod(fmt::format("{:.15g}", number)) != number ||
-         (std::abs(number) >= kLeastWhole && number == std::round(number));
+  const std::string digits = fmt::format("{:.15g}", number);
+  double kept = 0;
+  std::from_chars(digits.data(), digits.data() + digits.size(), kept);
+  return kept != number || (std::abs(number) >= kLeastWhole && number == std::round(number));
 }
 
 Amount to_amount(const Json& value) {
