@@ -11,7 +11,7 @@ from typing import Any
 
 class LastingLoop(asyncio.SelectorEventLoop):
     async def getaddrinfo(self, *address: Any, **options: Any) -> Any:
-        """The usual loop does this in a pool of threads, which Python shuts once the main thread has ended."""
+        """The usual loop does this in a pool of threads, which Python shuts when the main thread ends."""
         found: Future[Any] = Future()
         found.set_running_or_notify_cancel()
 

@@ -297,7 +297,7 @@ class Publisher:
             woken.get()
 
     def _is_idle(self) -> bool:
-        """A batch is numbered before it leaves the queue, and a callback adds to that before its batch goes."""
+        """A batch is numbered before it leaves the queue, and a callback sends before its batch goes."""
         answered = self._answered
         return not (self._unnumbered or self._unanswered) and answered == self._answered
 
