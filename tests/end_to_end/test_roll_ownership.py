@@ -5,7 +5,6 @@ import redis
 
 from harness import kestrel
 from publisher_rig import client, publisher
-from test_known_faults import known_fault
 
 SCHEMA = {"key": "symbol", "fields": [{"name": "symbol", "type": "text"}, {"name": "note", "type": "text"}]}
 PRINTED = SCHEMA | {
@@ -24,30 +23,29 @@ def roll(feed, tmp_path, *options):
     kestrel("load", tmp_path / "day.csv", "--replace", "--max-delete-percent", 100, *reach)
 
 
-def test_keys_under_another_publishers_prefix_stay(make_feed, tmp_path):
+@pytest.mark.parametrize("removed", [False, True])
+def test_keys_under_another_publishers_prefix_stay(make_feed, tmp_path, removed):
     feed = make_feed("--publisher", "shares", schema=SCHEMA, records="symbol,note\nEQ:A,x\nEQ:B,x\nFX:A,x\n")
     publisher(feed, "add", "rates", "--key-prefixes", "FX:")
+    if removed:
+        publisher(feed, "remove", "rates")
     roll(feed, tmp_path, "--publisher", "shares")
-    assert list(client(feed, feed.servers[0], "shares").scan_iter()) == ["EQ:A", "FX:A"]
+    shares = client(feed, feed.servers[0], "shares")
+    assert list(shares.scan_iter()) == ["EQ:A", "FX:A"]
+    assert bool(shares.hget("FX:A", "dropped_on")) == removed
 
 
 def test_the_unmarked_keys_of_an_export_stay_and_a_deleted_one_needs_room_for_its_mark(make_feed, tmp_path):
-    feed = make_feed(schema=PRINTED, records="symbol,note,dropped_on\nEQ:A,x,\nEQ:B,x,20250225\nFX:A,x,\n")
+    feed = make_feed(
+        "--keep-marks", schema=PRINTED, records="symbol,note,dropped_on\nEQ:A,x,\nEQ:B,x,20250225\nFX:A,x,\n"
+    )
     roll(feed, tmp_path)
     with pytest.raises(redis.ResponseError, match="no room for its mark"):
         feed.redis().hset("EQ:B", "note", "n" * 16_380)
     assert list(feed.redis().scan_iter()) == ["EQ:A", "FX:A"]
 
 
-@pytest.mark.parametrize(
-    "adopts", [True, pytest.param(False, marks=known_fault("an export does not say whose each key is"))]
-)
-def test_a_key_that_is_delisted_just_after_an_export_is_marked(make_feed, tmp_path, adopts):
+def test_a_key_that_is_delisted_just_after_an_export_is_marked(make_feed, tmp_path):
     feed = make_feed(schema=PRINTED, records="symbol,note,dropped_on\nEQ:A,x,\nEQ:B,x,\n")
     roll(feed, tmp_path)
-    if adopts:
-        config = feed.servers[0].config
-        kestrel("source", "apply", tmp_path / "main.toml", "--adopt", "unlisted", "--config", config)
-        roll(feed, tmp_path)
-    if (record := feed.redis().hgetall("EQ:B")) and "dropped_on" not in record:
-        pytest.fail("it is listed with no mark")
+    assert feed.redis().hget("EQ:B", "dropped_on")

@@ -95,7 +95,8 @@ def test_a_new_feed_has_no_field_of_its_own_under_the_marks_name(make_feed, tmp_
     records.write_text("symbol,dropped_on\nAAPL,7\n")
     assert "'AAPL' has 7" in kestrel(*create, check=False).stderr
     records.write_text("symbol,dropped_on\nAAPL,20240101\n")
-    kestrel(*create)
+    assert "'AAPL' has 20240101" in kestrel(*create, check=False).stderr
+    kestrel(*create, "--keep-marks")
 
 
 def test_a_roll_leaves_a_feeds_own_field_of_the_marks_name_alone(make_feed, tmp_path):

@@ -55,6 +55,8 @@ struct SourceClaim {
     kRename,
     kRetire,
     kUpdatesOnly,  ///< It names no source. The batch's writes pass over keys that are not listed.
+    kDoubt,        ///< As kDrop, also for an export's keys, but no later absence deletes them.
+    kRelease,      ///< The unmarked keys were never its own. They leave it, and stay as they are.
   };
   Kind kind = Kind::kList;
   std::string source;

@@ -47,6 +47,12 @@ std::span<const SeriesId> KeyLedger::listers_of(std::uint64_t hash) const {
   return {bucket.series.begin() + start, bucket.series.begin() + end};
 }
 
+bool KeyLedger::has_dropped(std::string_view key) const {
+  if (dropped_ == 0) return false;
+  const std::uint64_t hash = key_hash(key);
+  return std::ranges::binary_search((*buckets_)[bucket_of(hash)]->dropped, hash);
+}
+
 void KeyLedger::for_each(const std::function<void(std::span<const SeriesId>)>& visit) const {
   if (!started()) return;
   for (const auto& bucket : *buckets_) {
@@ -98,6 +104,10 @@ void KeyLedger::assign(std::uint64_t hash, std::span<const SeriesId> listers) {
   };
   bucket.hashes.insert(without(bucket.hashes), listers.size(), hash);
   bucket.series.insert(without(bucket.series), listers.begin(), listers.end());
+  dropped_ -= std::erase(bucket.dropped, hash);
+  if (!Membership::drop_in(listers)) return;
+  bucket.dropped.insert(std::ranges::upper_bound(bucket.dropped, hash), hash);
+  ++dropped_;
 }
 
 void KeyLedger::forget(std::uint64_t hash) {

@@ -5,7 +5,7 @@
 #include <map>
 #include <memory>
 
-#include "base/record/load_step.h"
+#include "server/loads/membership.h"
 
 namespace kestrel::loads {
 
@@ -31,6 +31,8 @@ class KeyLedger {
   [[nodiscard]] bool started() const { return buckets_ != nullptr; }
   /// Valid until the ledger changes.
   [[nodiscard]] std::span<const SeriesId> listers_of(std::uint64_t hash) const;
+  /// Whether the key's listers are those of a dropped key. It is quick enough to ask for every write.
+  [[nodiscard]] bool has_dropped(std::string_view key) const;
   /// Visits each key's listers.
   void for_each(const std::function<void(std::span<const SeriesId>)>& visit) const;
   /// The number of keys in each series that has any.
@@ -54,6 +56,7 @@ class KeyLedger {
   struct Bucket {
     std::vector<std::uint64_t> hashes;
     std::vector<SeriesId> series;
+    std::vector<std::uint64_t> dropped;  ///< Those of dropped keys again, in order.
 
     /// Where the hash starts and ends, or would go.
     [[nodiscard]] std::pair<std::ptrdiff_t, std::ptrdiff_t> places_of(std::uint64_t hash) const;
@@ -64,6 +67,7 @@ class KeyLedger {
 
   using Buckets = std::vector<std::shared_ptr<const Bucket>>;
   std::shared_ptr<const Buckets> buckets_;
+  std::size_t dropped_ = 0;  ///< How many keys are.
 };
 
 void write_ledger_changes(Writer& out, const std::vector<LedgerChange>& changes);

@@ -93,10 +93,10 @@ void LoadState::enter_first_records(std::size_t count, const std::function<Row(s
       const Row row = row_at(at);
       const auto* number = mark < row.size() ? std::get_if<std::int64_t>(&row[mark]) : nullptr;
       const Membership membership{0, number == nullptr ? std::nullopt : day_of_mark(*number)};
-      entries[at] = {key_hash(std::get<std::string>(row.front())), membership.id()};
+      entries[at] = {key_hash(std::get<std::string>(row.front())),
+                     is_export && !membership.dropped ? kExportSeries : membership.id()};
     }
   });
-  if (is_export) std::erase_if(entries, [](const auto& entry) { return entry.second == Membership().id(); });
   // Each then joins the end of its bucket.
   boost::sort::pdqsort_branchless(entries.begin(), entries.end(), [](const auto& left, const auto& right) {
     return left.first < right.first;

@@ -35,6 +35,12 @@ struct LoadChanges {
   bool operator==(const LoadChanges&) const = default;
 };
 
+/// The keys of a publisher that is limited to some prefixes.
+struct PublisherRange {
+  std::vector<std::string> prefixes;
+  bool may_list = true;  ///< One that has been removed may not.
+};
+
 struct LoadState {
   UnfinishedLoads unfinished;
   KeyLedger ledger;  ///< Of the keys that are listed.
@@ -45,6 +51,7 @@ struct LoadState {
   Turns turns;
   Day today;                       ///< Of the last version. It is not stored, since that version's time is.
   SeriesPrefixes series_prefixes;  ///< All are true.
+  std::map<PublisherId, PublisherRange> ranges;  ///< Not stored, since the table of publishers is.
 
   void set_time(FeedTime time) {
     today = Day(std::chrono::floor<std::chrono::days>(time.time_since_epoch()));
@@ -59,7 +66,7 @@ struct LoadState {
   /// For a new feed: declares the source of its records, or enters one of them with its mark's value.
   void declare_first_source(std::string name, std::string text);
   /// Several threads may ask for rows at once. `mark` is the field of their drop marks. An export has
-  /// the keys of every source and program, so only its marked ones are entered.
+  /// the keys of every source and program, so its unmarked ones go to kExportSeries.
   void enter_first_records(std::size_t count, const std::function<Row(std::size_t)>& row_at, FieldIndex mark,
                            const ForEach& for_each, bool is_export = false);
 };

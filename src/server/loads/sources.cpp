@@ -12,11 +12,6 @@
 namespace kestrel::loads {
 namespace {
 
-constexpr unsigned kDayShift = 16;
-constexpr unsigned kTagShift = 40;
-/// The high bits of a source's ids. No release's loader gave a series an id with these.
-constexpr SeriesId kSourceTag = 0x15;
-
 constexpr std::uint64_t kIsRetired = 1;
 constexpr std::uint64_t kHasOwner = 2;
 
@@ -32,19 +27,6 @@ std::vector<SeriesId> read_series(Reader& in) {
 }
 
 }  // namespace
-
-std::optional<Membership> Membership::of(SeriesId id) {
-  if (id >> kTagShift != kSourceTag) return std::nullopt;
-  Membership membership{static_cast<SourceNumber>(id)};
-  if (const SeriesId day = (id - (kSourceTag << kTagShift)) >> kDayShift; day > 0)
-    membership.dropped = Day(std::chrono::days(day - 1));
-  return membership;
-}
-
-SeriesId Membership::id() const {
-  const SeriesId day = dropped ? static_cast<SeriesId>(dropped->time_since_epoch().count()) + 1 : 0;
-  return kSourceTag << kTagShift | day << kDayShift | source;
-}
 
 std::vector<SourceNumber> Sources::numbers() const {
   std::vector<SourceNumber> numbers(size());
@@ -68,7 +50,12 @@ Listers Sources::resolve(std::span<const SeriesId> stored) const {
   for (SeriesId id : stored) {
     if (const auto adopter = adopters_.find(id); adopter != adopters_.end())
       id = Membership{adopter->second}.id();
-    if (std::ranges::count(listers, id) == 0) listers.push_back(id);
+    const auto is_same_source = [id](SeriesId other) {
+      const std::optional<Membership> left = Membership::of(id);
+      const std::optional<Membership> right = Membership::of(other);
+      return left && right && left->source == right->source;
+    };
+    if (std::ranges::none_of(listers, is_same_source)) listers.push_back(id);
   }
   return listers;
 }
@@ -196,7 +183,7 @@ void write_claims(Writer& out, const std::vector<SourceClaim>& claims) {
 }
 
 std::vector<SourceClaim> read_claims(Reader& in) {
-  constexpr auto kLastKind = static_cast<std::uint64_t>(SourceClaim::Kind::kUpdatesOnly);
+  constexpr auto kLastKind = static_cast<std::uint64_t>(SourceClaim::Kind::kRelease);
   std::vector<SourceClaim> claims;
   for (auto left = in.bounded(in.remaining()); left > 0; --left) {
     claims.push_back({static_cast<SourceClaim::Kind>(in.bounded(kLastKind)), std::string(in.text()),

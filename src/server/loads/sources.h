@@ -1,30 +1,14 @@
-// The sources that a feed has declared, and the ids by which its key ledger knows them.
+// The sources that a feed has declared.
 #pragma once
 
-#include <chrono>
 #include <functional>
 #include <map>
 #include <memory>
 
-#include "base/record/load_step.h"
 #include "base/record/publisher_id.h"
+#include "server/loads/membership.h"
 
 namespace kestrel::loads {
-
-/// A source keeps its number for good, whatever it is called.
-using SourceNumber = std::uint16_t;
-using Day = std::chrono::sys_days;
-
-/// What the ledger holds for a key and one source. A marked key has just one, which says when it was dropped.
-struct Membership {
-  SourceNumber source = 0;
-  std::optional<Day> dropped;
-
-  /// None for a series of an earlier release.
-  static std::optional<Membership> of(SeriesId id);
-  /// A later drop has a higher id.
-  [[nodiscard]] SeriesId id() const;
-};
 
 struct DeclaredSource {
   std::string name;

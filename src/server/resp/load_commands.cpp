@@ -68,7 +68,7 @@ LoadStep parse_step(const Schema& schema, Words words) {
   } else {
     throw InputError(
         fmt::format("unknown subcommand {}: use BEGIN, PART, END, CLEAR, TURN, HOLD, "
-                    "LIST, ADOPT, DROP, DELETE, SOURCE, RENAME, RETIRE or UPDATES",
+                    "LIST, ADOPT, DROP, DOUBT, RELEASE, DELETE, SOURCE, RENAME, RETIRE or UPDATES",
                     in_quotes(words[1])));
   }
   return step;
@@ -98,14 +98,17 @@ void confine(SourceClaim& claim, const PublisherAccount& account) {
 
 std::optional<SourceClaim::Kind> kind_of_claim(std::string_view word) {
   using enum SourceClaim::Kind;
-  constexpr std::array<std::pair<std::string_view, SourceClaim::Kind>, 8> kKinds{{{"list", kList},
-                                                                                  {"adopt", kList},
-                                                                                  {"drop", kDrop},
-                                                                                  {"delete", kDelete},
-                                                                                  {"source", kDeclare},
-                                                                                  {"rename", kRename},
-                                                                                  {"retire", kRetire},
-                                                                                  {"updates", kUpdatesOnly}}};
+  constexpr std::array<std::pair<std::string_view, SourceClaim::Kind>, 10> kKinds{
+      {{"list", kList},
+       {"adopt", kList},
+       {"drop", kDrop},
+       {"doubt", kDoubt},
+       {"release", kRelease},
+       {"delete", kDelete},
+       {"source", kDeclare},
+       {"rename", kRename},
+       {"retire", kRetire},
+       {"updates", kUpdatesOnly}}};
   for (const auto& [name, kind] : kKinds) {
     if (is_named(word, name)) return kind;
   }
@@ -170,22 +173,25 @@ std::string list_loads(const loads::UnfinishedLoads& loads, const std::optional<
   return text;
 }
 
-/// Those to which the other publishers that may list keys are limited.
-std::vector<std::string> prefixes_of_others(PublisherId own, const Accounts::List& accounts) {
-  std::vector<std::string> prefixes;
-  if (!accounts) return prefixes;
-  for (const PublisherAccount& other : *accounts) {
-    if (other.id != own && other.may_list)
-      std::ranges::copy(other.key_prefixes, std::back_inserter(prefixes));
-  }
-  return prefixes;
-}
-
 std::string list_prefixes(const std::vector<std::string>& prefixes) {
   std::string text;
   RespWriter out(text);
   out.array(prefixes.size());
   for (const std::string& prefix : prefixes) out.bulk(prefix);
+  return text;
+}
+
+/// Each other publisher that is limited to prefixes: whether it may list keys, and those prefixes.
+std::string list_others(PublisherId own, const loads::LoadState& state) {
+  std::string text;
+  RespWriter out(text);
+  out.array(state.ranges.size() - state.ranges.count(own));
+  for (const auto& [id, range] : state.ranges) {
+    if (id == own) continue;
+    out.array(2);
+    out.bulk(range.may_list ? "1" : "0");
+    out.raw(list_prefixes(range.prefixes));
+  }
   return text;
 }
 
@@ -241,7 +247,7 @@ void apply_rights_to_loads(Work& work, const PublisherAccount& account) {
   for (LoadStep& step : work.batch.load_steps) confine(step, *work.schema, account);
 }
 
-LoadSurvey load_survey(Verb verb, Words words, const PublisherAccount& account, const Accounts& accounts) {
+LoadSurvey load_survey(Verb verb, Words words, const PublisherAccount& account) {
   if (verb == Verb::kLoads) {
     const auto publisher = is_unlimited(account) ? std::nullopt : std::optional(account.name);
     return [publisher](const loads::LoadState& state) { return list_loads(state.unfinished, publisher); };
@@ -252,11 +258,8 @@ LoadSurvey load_survey(Verb verb, Words words, const PublisherAccount& account, 
   if (is_named(words[1], "sources")) return list_sources;
   if (is_named(words[1], "prefixes"))
     return [text = list_prefixes(prefixes_to_roll(account))](const loads::LoadState&) { return text; };
-  if (is_named(words[1], "others")) {
-    return [own = account.id, others = accounts.current()](const loads::LoadState&) {
-      return list_prefixes(prefixes_of_others(own, others));
-    };
-  }
+  if (is_named(words[1], "others"))
+    return [own = account.id](const loads::LoadState& state) { return list_others(own, state); };
   if (!is_piece) {
     throw InputError(
         "KESTREL.LEDGER takes PIECE, SOURCES, TURNS, PREFIXES or OTHERS. If this is `kestrel load` of an "

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "server/loads/load_state.h"
-#include "server/resp/accounts.h"
+#include "server/resp/resp_settings.h"
 #include "server/resp/work.h"
 
 namespace kestrel::resp {
@@ -19,6 +19,6 @@ void apply_rights_to_loads(Work& work, const PublisherAccount& account);
 /// Gives the reply to KESTREL.LOADS or KESTREL.LEDGER from the committed state.
 using LoadSurvey = std::function<std::string(const loads::LoadState&)>;
 /// Throws InputError.
-LoadSurvey load_survey(Verb verb, Words words, const PublisherAccount& account, const Accounts& accounts);
+LoadSurvey load_survey(Verb verb, Words words, const PublisherAccount& account);
 
 }  // namespace kestrel::resp

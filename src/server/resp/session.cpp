@@ -28,8 +28,9 @@ std::size_t largest_reply_to(Verb survey) {
 Pipeline::Survey survey_for(Verb verb, Words words, const ListenerState& shared,
                             const PublisherAccount& account) {
   if (verb == Verb::kLoads || verb == Verb::kLedger) {
-    return [&feed = shared.feed, survey = load_survey(verb, words, account, shared.accounts)](
-               const store::ChannelStores&) { return survey(feed.loads()); };
+    return [&feed = shared.feed, survey = load_survey(verb, words, account)](const store::ChannelStores&) {
+      return survey(feed.loads());
+    };
   }
   if (verb == Verb::kDbsize)
     return [](const store::ChannelStores& store) { return fmt::format(":{}\r\n", store.record_count()); };

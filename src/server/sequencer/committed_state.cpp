@@ -28,6 +28,15 @@ void identify_owners(loads::Sources& sources, const ServerState& state) {
   sources.identify_owners([&](std::string_view name) { return state.controls.publishers.find(name); });
 }
 
+std::map<PublisherId, loads::PublisherRange> ranges_in(const publishers::PublisherTable& table) {
+  std::map<PublisherId, loads::PublisherRange> ranges;
+  for (const auto& [id, row] : table.rows) {
+    if (!row.rights.key_prefixes.empty())
+      ranges[id] = {row.rights.key_prefixes, row.rights.may_list && !row.removed()};
+  }
+  return ranges;
+}
+
 }  // namespace
 
 CommittedState::CommittedState(checkpoint::Checkpoint checkpoint, ForEach for_each)
@@ -35,6 +44,7 @@ CommittedState::CommittedState(checkpoint::Checkpoint checkpoint, ForEach for_ea
       server_state_(decode_server_state(std::exchange(checkpoint_.server_state, {}))),
       for_each_(std::move(for_each)) {
   checkpoint_.loads.set_time(checkpoint_.time);
+  checkpoint_.loads.ranges = ranges_in(server_state_.controls.publishers);
   identify_owners(checkpoint_.loads.sources, server_state_);
 }
 
@@ -64,6 +74,7 @@ void CommittedState::apply(const Entry& entry, const AroundWrite& around, std::v
                                        std::move(replaced_[channel]));
     });
     checkpoint_.loads.apply(entry.loads);
+    if (entry.controls) checkpoint_.loads.ranges = ranges_in(entry.controls->publishers);
     if (!entry.loads.ledger.sources.empty()) identify_owners(checkpoint_.loads.sources, server_state_);
     checkpoint_.loads.set_time(entry.commit.reading());
     for (const Replaced& each : replaced_) forget_delisted(each, store, checkpoint_.loads.ledger);

@@ -11,10 +11,9 @@ namespace {
 
 using loads::Membership;
 
-/// None unless the listers are those of a dropped key.
-std::optional<Membership> drop_in(const Listers& listers) {
-  const std::optional<Membership> only = listers.size() == 1 ? Membership::of(listers.front()) : std::nullopt;
-  return only && only->dropped ? only : std::nullopt;
+bool is_of_source(SeriesId id, loads::SourceNumber source) {
+  const std::optional<Membership> membership = Membership::of(id);
+  return membership && membership->source == source;
 }
 
 Batch without_listing(Batch batch) {
@@ -60,7 +59,7 @@ std::vector<loads::SourceNumber> LedgerDraft::take_sources(const Batch& batch,
     if (!mark_) throw InputError("the feed is about to gain the field for marks. Try again");
     if (claim.kind == kList && sources[number].is_retired)
       throw InputError("the source " + in_quotes(claim.source) + " is retired");
-    if (claim.kind == kDrop) check_room_for_marks(claim.keys);
+    if (claim.kind == kDrop || claim.kind == kDoubt) check_room_for_marks(claim.keys);
   }
   return numbers;
 }
@@ -70,6 +69,8 @@ void LedgerDraft::check_room_for_marks(const std::vector<std::string>& keys) con
     Row row = store_.row_of(key);
     if (row.empty()) continue;
     row.resize(store_.schema().fields.size());
+    if (has_value(row[mark_.value()]) && !loads_.ledger.has_dropped(key))
+      throw InputError(in_quotes(key) + " has a publisher's own value where its mark would go");
     row[mark_.value()] = mark_of_day(loads_.today);
     try {
       store::check_record_size(row);
@@ -100,8 +101,7 @@ std::vector<CommandResult> LedgerDraft::plan(const Batch& batch, store::Planner&
   for (std::size_t at = 0; at < numbers.size(); ++at) {
     const SourceClaim& claim = batch.claims[at];
     for (const std::string& key : claim.keys)
-      claim.kind == kList ? list(numbers[at], key, claim.adopted)
-                          : drop(numbers[at], key, claim.kind == kDelete);
+      claim.kind == kList ? list(numbers[at], key, claim.adopted) : drop(numbers[at], key, claim.kind);
   }
   plan_consequences(planner);
   return results;
@@ -125,40 +125,61 @@ bool LedgerDraft::empties_mark(const CommandView& command) const {
 void LedgerDraft::follow(const CommandView& command, const CommandResult& result) {
   // A write that lists a deleted key again finds no mark to clear.
   const bool clears_mark = empties_mark(command) && !result.listed.value_or(false);
-  if (!result.listed && !clears_mark) return;
+  if (!result.listed && !clears_mark) {
+    if (command.kind != Command::Kind::kRead && loads_.ledger.has_dropped(command.key))
+      renew_grace(command.key);
+    return;
+  }
   const Standing before = standing_of(command.key);
-  const std::optional<Membership> dropped = drop_in(before.listers);
+  const std::optional<Membership> dropped = Membership::drop_in(before.listers);
   if (!result.listed && !(dropped && before.listed)) return;
   // A dropped key stays dropped however often it is deleted and listed, until somebody takes its mark away.
   Standing now{result.listed.value_or(true), dropped && !clears_mark ? before.listers : Listers()};
   if (dropped && now.listed)
     set_mark(std::string(command.key), clears_mark ? std::nullopt : dropped->dropped);
   changed_[loads::key_hash(command.key)] = std::move(now);
+  if (dropped) renew_grace(command.key);
+}
+
+void LedgerDraft::renew_grace(std::string_view key) {
+  const Standing standing = standing_of(key);
+  std::optional<Membership> member = Membership::drop_in(standing.listers);
+  if (!standing.listed || !member || member->dropped >= loads_.today) return;
+  member->dropped = loads_.today;
+  changed_[loads::key_hash(key)] = {true, {member->id()}};
 }
 
 void LedgerDraft::list(loads::SourceNumber source, const std::string& key,
                        std::span<const SeriesId> adopted) {
   const Standing before = standing_of(key);
   if (!before.listed) return;
-  Listers listers = drop_in(before.listers) ? Listers() : before.listers;
+  const bool is_marked = Membership::drop_in(before.listers).has_value();
+  Listers listers = is_marked ? Listers() : before.listers;
   for (const SeriesId series : adopted) std::erase(listers, series);
-  listers.push_back(Membership{source}.id());
-  changed_[loads::key_hash(key)] = {true, sources_.value().resolve(listers)};
-  set_mark(key, std::nullopt);
+  listers = sources_.value().resolve(listers);
+  std::erase_if(listers, [&](SeriesId id) { return id == loads::kExportSeries || is_of_source(id, source); });
+  listers.push_back(Membership{.source = source, .is_loaded = true}.id());
+  changed_[loads::key_hash(key)] = {true, std::move(listers)};
+  // Any other value in that field is a publisher's.
+  if (is_marked) set_mark(key, std::nullopt);
 }
 
-void LedgerDraft::drop(loads::SourceNumber source, const std::string& key, bool deletes) {
+void LedgerDraft::drop(loads::SourceNumber source, const std::string& key, SourceClaim::Kind kind) {
+  using enum SourceClaim::Kind;
   const Standing before = standing_of(key);
+  const std::optional<Membership> marked = Membership::drop_in(before.listers);
   Listers others = sources_.value().resolve(before.listers);
   const auto is_own = [&](SeriesId id) {
-    const std::optional<Membership> membership = Membership::of(id);
-    return membership && membership->source == source;
+    return is_of_source(id, source) || (id == loads::kExportSeries && (kind == kDoubt || kind == kDelete));
   };
-  if (!before.listed || std::erase_if(others, is_own) == 0) return;
+  if (!before.listed || std::erase_if(others, is_own) == 0 || (kind == kRelease && marked)) return;
   Standing& now = changed_[loads::key_hash(key)] = {true, others};
+  if (kind == kRelease) return;
   if (!others.empty()) return;
-  now = {!deletes, {Membership{source, loads_.today}.id()}};
-  if (deletes) {
+  const bool is_spared = kind == kDoubt || (kind == kDrop && marked && marked->is_spared);
+  now = {kind != kDelete,
+         {Membership{.source = source, .dropped = loads_.today, .is_spared = is_spared}.id()}};
+  if (kind == kDelete) {
     consequences_.push_back({.kind = Command::Kind::kDelete, .key = key});
   } else {
     set_mark(key, loads_.today);

@@ -37,9 +37,11 @@ class LedgerDraft {
   [[nodiscard]] Standing standing_of(std::string_view key) const;
   [[nodiscard]] bool empties_mark(const CommandView& command) const;
   void follow(const CommandView& command, const CommandResult& result);
+  /// A key that is still written is still in use, so its grace begins again.
+  void renew_grace(std::string_view key);
   /// The key leaves the `adopted` series.
   void list(loads::SourceNumber source, const std::string& key, std::span<const SeriesId> adopted);
-  void drop(loads::SourceNumber source, const std::string& key, bool deletes);
+  void drop(loads::SourceNumber source, const std::string& key, SourceClaim::Kind kind);
   void set_mark(const std::string& key, std::optional<loads::Day> day);
   void plan_consequences(store::Planner& planner);
 

@@ -23,6 +23,7 @@ void print_plan(const loader::LoadSummary& summary, Duration air_time) {
   print("to unmark", summary.unmarked, false);
   print("to join this source", summary.joined, false);
   print("to mark as dropped", summary.marked, true);
+  print("to mark, but never to delete, as they may be another's", summary.spared, false);
   print("to delete", summary.deleted, true);
   print("kept, as they are not this source's alone", summary.kept, false);
   print("passed over, as the feed lacks them", summary.unknown, false);

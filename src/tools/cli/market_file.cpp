@@ -83,9 +83,11 @@ void Market::check_mark(bool is_rebuild) const {
   const FieldIndex mark = drop_mark_of(schema).value();
   for (std::size_t index = 0; is_export && index < records.size(); ++index) {
     const Row row = records.row(index);
-    if (const auto* number = std::get_if<std::int64_t>(&row.at(mark));
-        number != nullptr && !day_of_mark(*number))
-      throw InputError(fmt::format("{}: {} has {} there", rule, in_quotes(records.key(index)), *number));
+    const auto* number = std::get_if<std::int64_t>(&row.at(mark));
+    if (number == nullptr || (keeps_marks && day_of_mark(*number))) continue;
+    throw InputError(fmt::format(
+        "{}: {} has {} there{}", rule, in_quotes(records.key(index)), *number,
+        day_of_mark(*number) ? ". If such dates are the marks of an exported feed, give --keep-marks" : ""));
   }
 }
 
@@ -110,6 +112,8 @@ void MarketFlags::declare(CLI::App& app) {
   app.add_option("--channel", channels, "A channel for the keys with these prefixes. May be repeated")
       ->type_name("NAME=PREFIX,...")
       ->allow_extra_args(false);
+  app.add_flag("--keep-marks", keeps_marks,
+               "The dates in the file's dropped_on are the marks of an exported feed");
   add_import_options(app, options);
 }
 
@@ -125,7 +129,7 @@ Market MarketFlags::read(const broadcast::AirSettings& air) const {
     schema_json = text_of_file(schema_file);
   }
   if (!channels.empty()) schema_json = with_channels(schema_json, channels);
-  Market market{.schema = schema_from_json(schema_json)};
+  Market market{.schema = schema_from_json(schema_json), .keeps_marks = keeps_marks};
   market.names_mark_itself = names_mark_itself(market.schema, schema_json);
   settings::check_channel_names(air, market.schema.channels);
   settings::check_room_for_channels(air, market.schema.channels);
@@ -146,8 +150,8 @@ Market MarketFlags::read(const broadcast::AirSettings& air) const {
         std::ranges::count(market.source->columns, kDropMarkName, &importer::SourceColumn::field) > 0;
     if (market.is_export)
       print_notes(
-          {"The file is an export of a feed, so no source lists its keys until it loads them. If they are "
-           "all one source's, apply that with --adopt unlisted, so that its rolls drop them"});
+          {"The file is an export of a feed, which does not say whose each key is. Load each source's file "
+           "before the first roll. That marks the keys that no file has listed, but no roll deletes them"});
     market.records = std::move(read.records);
     const std::string import = market.schema.import;
     market.schema = importer::schema_for_records(schema_json, market.records, air.terminal_cache_bytes);

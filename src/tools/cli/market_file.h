@@ -17,6 +17,7 @@ struct Market {
   std::optional<importer::Source> source;  ///< That of the file, if there is one.
   bool is_export = false;                  ///< The file has the column of marks, which only a feed writes.
   bool names_mark_itself = false;          ///< The schema's file has that field, but no feed printed it.
+  bool keeps_marks = false;  ///< The operator says that the dates in that column are a feed's marks.
 
   /// Throws InputError if a field of the user's own may have been taken for the mark of dropped keys.
   void check_mark(bool is_rebuild) const;
@@ -31,8 +32,9 @@ struct MarketFlags {
   drafting::SourceTerms terms;
   importer::ImportOptions options;
   std::vector<std::string> channels;  ///< As --channel spells them.
+  bool keeps_marks = false;
 
-  /// Declares --source, --channel and the import options.
+  /// Declares --source, --channel, --keep-marks and the import options.
   void declare(CLI::App& app);
   /// Prints what was guessed. Throws InputError.
   [[nodiscard]] Market read(const broadcast::AirSettings& air) const;

@@ -23,6 +23,10 @@ std::optional<loads::Membership> FeedView::membership(std::string_view key,
   return std::nullopt;
 }
 
+bool FeedView::is_exported(std::string_view key) const {
+  return std::ranges::count(listers_of(key), loads::kExportSeries) > 0;
+}
+
 importer::Source FeedView::source(loads::SourceNumber number) const {
   const loads::DeclaredSource& declared = state.sources[number];
   importer::Source source = importer::parse_source(declared.text, "the source " + in_quotes(declared.name));

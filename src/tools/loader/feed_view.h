@@ -25,15 +25,17 @@ class FeedRecords {
 struct FeedView {
   FeedRecords& records;
   Schema schema;
-  loads::LoadState state;                    ///< Only its day, its sources and, if asked for, its ledger.
-  std::vector<std::string> prefixes;         ///< Of the keys that this publisher may list and drop.
-  std::vector<std::string> others_prefixes;  ///< Those to which other publishers that may list are limited.
+  loads::LoadState state;                     ///< Only its day, its sources and, if asked for, its ledger.
+  std::vector<std::string> prefixes;          ///< Of the keys that this publisher may list and drop.
+  std::vector<loads::PublisherRange> others;  ///< Of the other publishers.
 
   [[nodiscard]] bool may_roll(std::string_view key) const;
   [[nodiscard]] Listers listers_of(std::string_view key) const;
   /// What the ledger says of the key and that source. None if the source has nothing to do with it.
   [[nodiscard]] std::optional<loads::Membership> membership(std::string_view key,
                                                             loads::SourceNumber source) const;
+  /// Whether the key came with an export, and no source has listed it since.
+  [[nodiscard]] bool is_exported(std::string_view key) const;
   /// Throws InputError if its text cannot be read.
   [[nodiscard]] importer::Source source(loads::SourceNumber number) const;
 

@@ -28,13 +28,17 @@ std::optional<Row> values_in(const Reply& reply, const Schema& schema,
   return values;
 }
 
-std::vector<std::string> ask_prefixes(FeedLink& link, std::string_view whose) {
-  std::vector<std::string> prefixes;
-  link.ask({"KESTREL.LEDGER", whose}, [&](ReplyReader& replies) {
-    const Reply list = replies.next();
-    for (std::size_t at = 0; at < list.size(); ++at) prefixes.emplace_back(list[at].text().value_or(""));
-  });
-  return prefixes;
+std::vector<std::string> texts_in(const Reply& list) {
+  std::vector<std::string> texts(list.size());
+  for (std::size_t at = 0; at < list.size(); ++at) texts[at] = list[at].text().value_or("");
+  return texts;
+}
+
+std::vector<loads::PublisherRange> publishers_in(const Reply& list) {
+  std::vector<loads::PublisherRange> others(list.size());
+  for (std::size_t at = 0; at < list.size(); ++at)
+    others[at] = {texts_in(list[at][1]), list[at][0].text() == "1"};
+  return others;
 }
 
 }  // namespace
@@ -67,7 +71,8 @@ FeedView LiveFeed::view(Ledger ledger) {
     const std::string sources = ask_text({"KESTREL.LEDGER", "SOURCES"});
     Reader in(as_bytes(sources));
     view.state = loads::read_dated_sources(in);
-    view.others_prefixes = ask_prefixes(link_, "OTHERS");
+    link_.ask({"KESTREL.LEDGER", "OTHERS"},
+              [&](ReplyReader& replies) { view.others = publishers_in(replies.next()); });
   } catch (const Refusal& refusal) {
     throw InputError(fmt::format(
         "nothing was changed: the servers run release {}, and did not give their sources ({}). If that is an "
@@ -75,7 +80,8 @@ FeedView LiveFeed::view(Ledger ledger) {
         in_quotes(ask_info("kestrel_version")), refusal.what()));
   }
   view.schema = schema_ = schema_from_json(ask_text({"KESTREL.SCHEMA"}));
-  view.prefixes = ask_prefixes(link_, "PREFIXES");
+  link_.ask({"KESTREL.LEDGER", "PREFIXES"},
+            [&](ReplyReader& replies) { view.prefixes = texts_in(replies.next()); });
   for (std::size_t piece = 0; ledger == Ledger::kWhole && piece < loads::KeyLedger::kPieces; ++piece) {
     const std::string bytes = ask_text({"KESTREL.LEDGER", "PIECE", std::to_string(piece)});
     Reader in(as_bytes(bytes));

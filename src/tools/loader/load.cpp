@@ -73,6 +73,7 @@ bool outdates_plan(const Refusal& refusal) {
 }
 
 void run_job(LiveFeed& feed, Job job, const Sending& sending) {
+  std::string last_objection;
   for (unsigned comparisons = 1;;) {
     if (!sending.dry_run)
       job.turns.await(feed.link(), [&] { sending.on_note("Waiting for another load of the same records"); });
@@ -86,6 +87,11 @@ void run_job(LiveFeed& feed, Job job, const Sending& sending) {
     const std::vector<ListedLoad> unfinished = unfinished_loads(feed.link());
     try {
       return attempt(feed, job, unfinished, holder, sending);
+    } catch (const LoadRefused& refusal) {
+      // The feed may have set a mark since the ledger was read. The next reading then has it.
+      if (refusal.objection != Objection::kForeignMark || comparisons++ == kMostComparisons ||
+          std::exchange(last_objection, refusal.what()) == refusal.what())
+        throw;
     } catch (const Refusal& refusal) {
       const bool is_outdated = outdates_plan(refusal) || unfinished_loads(feed.link()) != unfinished;
       if (comparisons++ == kMostComparisons || !is_outdated) throw;
@@ -97,12 +103,11 @@ void run_job(LiveFeed& feed, Job job, const Sending& sending) {
 void run_for_source(LiveFeed& feed, const std::string& verb, const std::string& name,
                     std::function<LoadPlan(const FeedView&)> plan, const Sending& sending) {
   const importer::FileRecords no_file;
-  run_job(feed,
-          {verb + "-" + name,
-           no_file,
-           LoadTurns(no_file, name, true),
-           {kind_of_load(verb, no_file, name)},
-           std::move(plan)},
+  // A source keeps its number under any name. Release 0.5.0 made the kind from the name.
+  std::vector kinds{kind_of_load(verb, no_file, name)};
+  if (const auto number = feed.view(LiveFeed::Ledger::kLeftOut).state.sources.find(name))
+    kinds.insert(kinds.begin(), fmt::format("{}-{}", verb, *number));
+  run_job(feed, {verb + "-" + name, no_file, LoadTurns(no_file, name, true), kinds, std::move(plan)},
           sending);
 }
 

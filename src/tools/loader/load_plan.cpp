@@ -21,6 +21,8 @@ constexpr std::size_t kMostClaimsInBatch = resp::kMaxLoadCommands / 4;
 
 std::string_view verb_of(SourceClaim::Kind kind) {
   if (kind == SourceClaim::Kind::kList) return "LIST";
+  if (kind == SourceClaim::Kind::kDoubt) return "DOUBT";
+  if (kind == SourceClaim::Kind::kRelease) return "RELEASE";
   return kind == SourceClaim::Kind::kDrop ? "DROP" : "DELETE";
 }
 

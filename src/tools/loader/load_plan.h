@@ -48,6 +48,7 @@ struct LoadSummary {
   Keys unmarked;
   Keys joined;  ///< The feed has them as they are, and the source now lists them too.
   Keys marked;
+  Keys spared;  ///< They are marked too, but may be somebody else's.
   Keys deleted;
   Keys kept;     ///< The source gives them up or names them as deleted, but they are not its own alone.
   Keys unknown;  ///< The feed lacks them, and the source may not list them.
@@ -60,7 +61,7 @@ struct RecordToWrite {
   bool lists = false;           ///< The plan's source is to list the key.
 };
 
-/// A kList, kDrop or kDelete of a key that is not written.
+/// A claim on a key that is not written.
 struct KeyToClaim {
   SourceClaim::Kind kind = SourceClaim::Kind::kDrop;
   std::string source;
@@ -78,6 +79,7 @@ struct LoadPlan {
   bool confirms_values = false;  ///< It has no writes, since the feed has the values of its file.
   std::size_t source_keys = 0;   ///< For a roll: the unmarked keys that its source had.
   std::size_t dropped_keys = 0;  ///< Those of them that the file lacks.
+  bool drops_exported = false;   ///< Some of those came with an export.
 
   /// The writes and then the claims are the plan's steps.
   [[nodiscard]] std::size_t size() const { return writes.size() + claims.size(); }

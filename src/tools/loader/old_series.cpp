@@ -17,6 +17,7 @@ constexpr os::FileFormat kBundleLedgerFormat{"key ledger", 1};
 constexpr const char* kUnlisted = "unlisted";
 
 std::string name_of_part(SeriesId id, std::string_view prefix) {
+  if (id == loads::kExportSeries) return "export";
   return fmt::format("series-{:x}", (id & ~kAddedBit) ^ (prefix.empty() ? 0 : loads::key_hash(prefix)));
 }
 std::string name_of_series(SeriesId id) { return name_of_part(id, ""); }
@@ -118,7 +119,8 @@ std::vector<OldSeries> old_series(const FeedView& feed, const std::filesystem::p
 
 void require_all_adopted(const FeedView& feed) {
   const auto is_adopted = [&](const auto& series) {
-    return loads::Membership::of(feed.state.sources.resolve({&series.first, 1}).front()).has_value();
+    return series.first == loads::kExportSeries ||
+           loads::Membership::of(feed.state.sources.resolve({&series.first, 1}).front()).has_value();
   };
   if (std::ranges::all_of(feed.state.ledger.sizes(), is_adopted)) return;
   std::vector<std::string> names;

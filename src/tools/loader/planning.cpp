@@ -4,10 +4,10 @@
 
 #include <algorithm>
 #include <cmath>
-#include <set>
 
 #include "base/record/drop_mark.h"
 #include "base/record/text.h"
+#include "tools/loader/absences.h"
 #include "tools/loader/magnitudes.h"
 #include "tools/loader/old_series.h"
 #include "tools/loader/respelled_keys.h"
@@ -42,19 +42,12 @@ FieldIndex mark_field(const FeedView& feed) {
 /// A feed of 0.5.0 may use the mark's name for a field of its own, whose values no load may replace.
 void check_is_feeds_mark(std::string_view key, const Value& value, const FeedView& feed) {
   if (!has_value(value)) return;
-  const std::optional<loads::Day> day = day_of_mark(std::get<std::int64_t>(value));
-  const auto has_dropped = [](SeriesId id) {
-    const std::optional<loads::Membership> member = loads::Membership::of(id);
-    return member && member->dropped;
-  };
-  if (day && std::ranges::any_of(feed.listers_of(key), has_dropped)) return;
-  // Another load may have marked it since the ledger was read.
-  if (day == feed.state.today || day == feed.state.today + std::chrono::days(1)) return;
+  if (day_of_mark(std::get<std::int64_t>(value)) && loads::Membership::drop_in(feed.listers_of(key))) return;
   throw LoadRefused(
       Objection::kForeignMark,
       fmt::format("{} has {} in '{}', which is not the feed's mark of a dropped key and would be "
                   "lost. Rebuild the feed with another name for that field. If such values may "
-                  "go, clear them or load with --trust-file",
+                  "go, clear them with HDEL",
                   in_quotes(key), std::get<std::int64_t>(value), kDropMarkName));
 }
 
@@ -65,10 +58,11 @@ class WritePlanner {
       : file_(file), feed_(feed), plan_(plan) {}
 
   void run(std::span<const std::string_view> keys, const LoadRules& rules) {
+    first_keys_ = first_keys_under_prefixes(keys, feed_);
     std::vector<FieldIndex> fields = file_.content.fields;
     if (file_.lists()) fields.push_back(mark_field(feed_));
     feed_.records.read(keys, fields, [&](std::size_t index, const std::optional<Row>& live) {
-      if (live && file_.lists() && !rules.trusted && feed_.may_roll(keys[index]))
+      if (live && file_.lists() && feed_.may_roll(keys[index]))
         check_is_feeds_mark(keys[index], live->back(), feed_);
       compare(index, live);
     });
@@ -85,14 +79,20 @@ class WritePlanner {
   void compare(std::size_t index, const std::optional<Row>& live) {
     const std::string_view key = file_.content.records.key(index);
     LoadSummary& summary = plan_.summary;
-    if (!live && !file_.lists()) return summary.unknown.add(key);
+    const bool is_listed =
+        file_.lists() &&
+        !(file_.exported_mark && has_value(file_.content.records.row(index)[*file_.exported_mark]));
+    if (!live && !is_listed) return summary.unknown.add(key);
     if (!live) new_keys_.push_back(index);
     const std::uint32_t air_bytes = air_bytes_of(index, live);
-    const bool may_list = file_.lists() && feed_.may_roll(key);
+    const bool may_list = is_listed && feed_.may_roll(key);
     const std::optional<loads::Membership> member =
         may_list ? feed_.membership(key, file_.number.value()) : std::nullopt;
-    const bool unmarks = may_list && live && (has_value(live->back()) || (member && member->dropped));
-    const bool lists = may_list && (!live || !member || unmarks);
+    const bool unmarks = may_list && live && member && member->dropped;
+    // An export has everybody's keys.
+    const bool lists = may_list && (!live || (!member && !file_.exported_mark) || unmarks);
+    if (!lists && member && !member->is_loaded && std::ranges::binary_search(first_keys_, key))
+      plan_.claims.push_back({ClaimKind::kList, plan_.source, std::string(key)});
     if (air_bytes == 0 && !lists) {
       ++summary.unchanged;
       return;
@@ -125,6 +125,7 @@ class WritePlanner {
   const FeedView& feed_;
   LoadPlan& plan_;
   std::vector<std::size_t> new_keys_;  ///< By their places in the file.
+  std::vector<std::string_view> first_keys_;
   Magnitudes magnitudes_{feed_.schema, file_.content};
   Steadiness steadiness_{feed_.schema, file_.source, file_.content};
 };
@@ -141,36 +142,47 @@ bool has_expired(const Value& expiry, loads::Day today) {
 void plan_claim(ClaimKind kind, const std::string& source, std::string_view key, const FeedView& feed,
                 LoadPlan& plan) {
   plan.claims.push_back({kind, source, std::string(key)});
-  if (feed.listers_of(key).size() > 1) return plan.summary.kept.add(key);
+  if (feed.listers_of(key).size() > 1 || kind == ClaimKind::kRelease) return plan.summary.kept.add(key);
+  if (kind == ClaimKind::kDoubt) return plan.summary.spared.add(key);
   (kind == ClaimKind::kDelete ? plan.summary.deleted : plan.summary.marked).add(key);
 }
 
 /// For keys that a source has, and no longer lists.
 void plan_drops(loads::SourceNumber number, std::span<const std::string_view> keys, const FeedView& feed,
-                const LoadRules& rules, LoadPlan& plan) {
+                const Absences& absences, LoadPlan& plan) {
   const importer::Source source = feed.source(number);
   const std::optional<FieldIndex> expiry = importer::expiry_field(source, feed.schema);
   std::vector<FieldIndex> fields{mark_field(feed)};
   if (expiry) fields.push_back(*expiry);
   feed.records.read(keys, fields, [&](std::size_t index, const std::optional<Row>& values) {
     if (!values) return;
-    if (!rules.trusted) check_is_feeds_mark(keys[index], values->front(), feed);
+    const std::string_view key = keys[index];
+    check_is_feeds_mark(key, values->front(), feed);
+    const std::optional<loads::Membership> member = feed.membership(key, number);
+    if (member && member->is_spared) return;
     // The grace counts only while the record shows its mark.
     const std::optional<loads::Day> dropped =
-        has_value(values->front()) ? feed.membership(keys[index], number).value().dropped : std::nullopt;
+        member && has_value(values->front()) ? member->dropped : std::nullopt;
+    if (!member || (!dropped && absences.of(key) != Absence::kDelisted))
+      return plan_claim(ClaimKind::kDoubt, source.name, key, feed, plan);
     const bool is_due = source.grace_days == 0 || (expiry && has_expired(values->back(), feed.state.today)) ||
                         (dropped && feed.state.today - *dropped >= std::chrono::days(source.grace_days));
     if (is_due || !dropped)
-      plan_claim(is_due ? ClaimKind::kDelete : ClaimKind::kDrop, source.name, keys[index], feed, plan);
+      plan_claim(is_due ? ClaimKind::kDelete : ClaimKind::kDrop, source.name, key, feed, plan);
   });
 }
 
-/// The keys among `live` that the source has, and that the publisher may drop.
+/// Any key of an export may be the source's.
+bool may_drop(loads::SourceNumber source, std::string_view key, const FeedView& feed) {
+  return feed.may_roll(key) && (feed.membership(key, source) || feed.is_exported(key));
+}
+
+/// The keys among `live` that the source may drop.
 std::vector<std::string_view> keys_of(loads::SourceNumber source, const std::vector<std::string>& live,
                                       const FeedView& feed) {
   std::vector<std::string_view> keys;
   for (const std::string& key : live) {
-    if (feed.may_roll(key) && feed.membership(key, source)) keys.emplace_back(key);
+    if (may_drop(source, key, feed)) keys.emplace_back(key);
   }
   return keys;
 }
@@ -179,7 +191,8 @@ std::vector<std::string_view> keys_of(loads::SourceNumber source, const std::vec
 std::vector<std::string_view> marked_keys_of(loads::SourceNumber source, const std::vector<std::string>& live,
                                              const FeedView& feed) {
   std::vector<std::string_view> dropped = keys_of(source, live, feed);
-  std::erase_if(dropped, [&](std::string_view key) { return !feed.membership(key, source).value().dropped; });
+  std::erase_if(dropped,
+                [&](std::string_view key) { return !loads::Membership::drop_in(feed.listers_of(key)); });
   std::vector<std::string_view> marked;
   feed.records.read(dropped, {mark_field(feed)}, [&](std::size_t index, const std::optional<Row>& values) {
     if (values && has_value(values->front())) marked.push_back(dropped[index]);
@@ -187,39 +200,22 @@ std::vector<std::string_view> marked_keys_of(loads::SourceNumber source, const s
   return marked;
 }
 
-/// A file that has no key under another publisher's prefix says nothing of the keys there.
-class ForeignKeys {
- public:
-  ForeignKeys(std::span<const std::string_view> in_file, const FeedView& feed) {
-    for (const std::string_view prefix : feed.others_prefixes) {
-      const auto next = std::ranges::lower_bound(in_file, prefix);
-      if (next == in_file.end() || !next->starts_with(prefix)) prefixes_.insert(prefix);
-    }
-  }
-
-  [[nodiscard]] bool has(std::string_view key) const {
-    while (!key.empty() && !prefixes_.contains(key)) key.remove_suffix(1);
-    return !key.empty();
-  }
-
- private:
-  std::set<std::string_view> prefixes_;
-};
-
-void plan_roll(const SourcedFile& file, std::span<const std::string_view> in_file, const LoadRules& rules,
-               const FeedView& feed, LoadPlan& plan) {
-  const ForeignKeys foreign(in_file, feed);
+void plan_roll(const SourcedFile& file, std::span<const std::string_view> in_file, const FeedView& feed,
+               LoadPlan& plan) {
   const loads::SourceNumber number = file.number.value();
   const std::vector<std::string> live = feed.records.keys();
+  const std::vector<std::string_view> own = keys_of(number, live, feed);
+  const Absences absences(number, in_file, own, feed);
   std::vector<std::string_view> absent;
-  for (const std::string_view key : keys_of(number, live, feed)) {
-    const std::size_t unmarked = feed.membership(key, number).value().dropped ? 0 : 1;
+  for (const std::string_view key : own) {
+    const Listers listers = feed.listers_of(key);
+    const std::size_t unmarked = loads::Membership::drop_in(listers) ? 0 : 1;
     plan.source_keys += unmarked;
     if (std::ranges::binary_search(in_file, key) || std::ranges::binary_search(file.content.deletes, key))
       continue;
-    if (unmarked > 0 && foreign.has(key) && feed.listers_of(key).size() == 1) {
+    if (unmarked > 0 && listers.size() == 1 && absences.of(key) == Absence::kForeign) {
       --plan.source_keys;
-      plan.summary.kept.add(key);
+      if (!feed.is_exported(key)) plan_claim(ClaimKind::kRelease, file.source.name, key, feed, plan);
       continue;
     }
     if (file.content.left_out.contains(key)) {
@@ -232,8 +228,9 @@ void plan_roll(const SourcedFile& file, std::span<const std::string_view> in_fil
     }
     absent.push_back(key);
     plan.dropped_keys += unmarked;
+    plan.drops_exported = plan.drops_exported || feed.is_exported(key);
   }
-  plan_drops(number, absent, feed, rules, plan);
+  plan_drops(number, absent, feed, absences, plan);
   // A retired source has no rolls of its own to end its keys' grace. Those that it left unmarked were
   // beyond the rights of whoever retired it.
   const std::vector<FeedView::Counts> counts = feed.counts();
@@ -241,7 +238,7 @@ void plan_roll(const SourcedFile& file, std::span<const std::string_view> in_fil
     if (!feed.state.sources[other].is_retired || counts[other].marked == 0) continue;
     std::vector<std::string_view> left = marked_keys_of(other, live, feed);
     std::erase_if(left, [&](std::string_view key) { return std::ranges::binary_search(in_file, key); });
-    plan_drops(other, left, feed, rules, plan);
+    plan_drops(other, left, feed, absences, plan);
   }
 }
 
@@ -249,8 +246,7 @@ void plan_named_deletes(const SourcedFile& file, const FeedView& feed, LoadPlan&
   const std::vector<std::string_view> keys(file.content.deletes.begin(), file.content.deletes.end());
   feed.records.read(keys, {}, [&](std::size_t index, const std::optional<Row>& values) {
     if (!values) return;
-    if (!feed.may_roll(keys[index]) || !feed.membership(keys[index], file.number.value()))
-      return plan.summary.kept.add(keys[index]);
+    if (!may_drop(file.number.value(), keys[index], feed)) return plan.summary.kept.add(keys[index]);
     plan_claim(ClaimKind::kDelete, file.source.name, keys[index], feed, plan);
   });
 }
@@ -295,7 +291,7 @@ LoadPlan plan_load(const SourcedFile& file, const LoadRules& rules, const FeedVi
                     plan.summary.unknown.count, plan.summary.unknown.sample()));
   }
   if (file.lists()) plan_named_deletes(file, feed, plan);
-  if (rules.replace) plan_roll(file, keys, rules, feed, plan);
+  if (rules.replace) plan_roll(file, keys, feed, plan);
   return plan;
 }
 
@@ -307,14 +303,19 @@ void guard_drops(const LoadPlan& plan, const LoadRules& rules) {
   throw LoadRefused(
       Objection::kTooManyDrops,
       fmt::format("the file lacks {} of {} live keys, which is more than {}%. If its source should drop them "
-                  "all, give --max-delete-percent {}",
-                  plan.dropped_keys, plan.source_keys, rules.max_delete_percent, std::ceil(percent)));
+                  "all, give --max-delete-percent {}{}",
+                  plan.dropped_keys, plan.source_keys, rules.max_delete_percent, std::ceil(percent),
+                  plan.drops_exported
+                      ? ". Some came with an export, so first load each other source's file without --replace"
+                      : ""));
 }
 
 LoadPlan plan_retirement(loads::SourceNumber source, const FeedView& feed) {
   LoadPlan plan{.declaration = {"RETIRE", feed.state.sources[source].name}};
   const std::vector<std::string> live = feed.records.keys();
-  plan_drops(source, keys_of(source, live, feed), feed, {}, plan);
+  std::vector<std::string_view> own = keys_of(source, live, feed);
+  std::erase_if(own, [&](std::string_view key) { return feed.is_exported(key); });
+  plan_drops(source, own, feed, Absences(source, {}, own, feed), plan);
   return plan;
 }
 

@@ -17,7 +17,8 @@ struct SourcedFile {
   importer::Source source;                    ///< A correction's has no name.
   std::optional<loads::SourceNumber> number;  ///< None for a correction.
   importer::FileRecords content;
-  Schema schema;  ///< Under which it was read.
+  Schema schema;                            ///< Under which it was read.
+  std::optional<FieldIndex> exported_mark;  ///< Set if it has the column of marks, and so is an export.
 
   [[nodiscard]] bool lists() const { return source.role == importer::Role::kLists; }
 };

@@ -31,8 +31,8 @@ void check_not_respelled(std::string_view key, std::span<const std::string_view>
                          loads::SourceNumber source, const FeedView& feed) {
   for (const std::string& earlier : earlier_spellings(key)) {
     const std::optional<loads::Membership> member = feed.membership(earlier, source);
-    if (!member || member->dropped || std::ranges::binary_search(in_file, std::string_view(earlier)))
-      continue;
+    const bool is_listed = member ? !member->dropped : feed.is_exported(earlier);
+    if (!is_listed || std::ranges::binary_search(in_file, std::string_view(earlier))) continue;
     throw LoadRefused(Objection::kRespelledKey,
                       fmt::format("the file has the new key {} and lacks {}, so a spreadsheet may have "
                                   "respelled it. If it is another key, give --trust-file",

@@ -3,7 +3,6 @@
 
 #include <random>
 
-#include "expected_failure.h"
 #include "tools/loader/test_feed.h"
 
 namespace kestrel::loader {
@@ -63,7 +62,16 @@ TEST_F(Roll, SparesAnAbsentKeyThatAStreamWritesEveryDay) {
   }
   ASSERT_EQ(feed.get("C", "bid"), "29");
   roll("A B");
-  expect_failure("is deleted", [&] { EXPECT_TRUE(feed.has("C")) << "the stream's price is deleted"; });
+  EXPECT_EQ(feed.get("C", "dropped_on"), "20250225");
+  feed.restart();
+  feed.pass_days(29);
+  // A write counts even if it changes nothing, and a read does not.
+  feed.commit_spelled({request_of({"HSET", "C", "bid", "29"}), request_of({"HSET", "A", "bid", "1"})});
+  feed.pass_days(29);
+  feed.commit({{"HGET", "C", "bid"}, {"HSET", "A", "bid", "2"}});
+  EXPECT_EQ(roll("A B").deleted.count, 0);
+  feed.pass_days(1);
+  EXPECT_EQ(roll("A B").deleted.count, 1);
 }
 
 TEST_F(Roll, BeginsTheGraceAgainAfterAKeyHasComeBack) {
@@ -212,43 +220,6 @@ TEST_F(Roll, APurgeSparesARecordThatLacksTheMarkOfItsLedger) {
   EXPECT_EQ(feed.listing(), "A B C");
 }
 
-TEST_F(Roll, KeepsTheKeysUnderAnotherPublishersPrefixThatItsFileDoesNotUse) {
-  roll("A EQ:A EQ:B FX:A");
-  feed.others_prefixes = {"EQ:", "FX:"};
-  EXPECT_EQ(roll("EQ:A").kept.count, 1);
-  EXPECT_EQ(feed.listing(), "A* B* C* EQ:A EQ:B* FX:A");
-  EXPECT_EQ(feed.load(closes_of("EQ:A"), "main", {true, 100, true}).kept.count, 1);
-  EXPECT_EQ(feed.listing(), "A* B* C* EQ:A EQ:B* FX:A");
-}
-
-TEST_F(Roll, StillKeepsThemOnceThatPublisherIsGone) {
-  roll("A B C FX:A");
-  feed.others_prefixes = {"FX:"};
-  ASSERT_EQ(roll("A B C").kept.count, 1);
-  feed.others_prefixes.clear();
-  roll("A B C");
-  expect_failure("dropped", [&] { EXPECT_EQ(feed.listing(), "A B C FX:A") << "it is dropped"; });
-}
-
-TEST_F(Roll, KeepsThemWhenItsSourceIsRetired) {
-  roll("FX:A");
-  feed.pass_days(40);
-  roll("FX:A");
-  ASSERT_EQ(feed.listing(), "FX:A");
-  feed.others_prefixes = {"FX:"};
-  feed.send(plan_retirement(0, feed.view()));
-  ASSERT_TRUE(feed.has("FX:A"));
-  expect_failure("dropped", [&] { EXPECT_EQ(feed.listing(), "FX:A") << "it is dropped"; });
-}
-
-TEST_F(Roll, MarksADelistedKeyThatIsAStreamsWholePrefix) {
-  feed.others_prefixes = {"A", "B", "C"};
-  roll("A B C");
-  roll("A B");
-  ASSERT_TRUE(feed.has("C"));
-  expect_failure("no mark", [&] { EXPECT_EQ(feed.listing(), "A B C*") << "it has no mark"; });
-}
-
 TEST_F(Roll, ASourceIsItsPublishersUnderAnyNameAndNotANamesakes) {
   feed.account = {.name = "vendor", .key_prefixes = {"EQ:"}, .id = 1};
   feed.declare(closes_source("daily"));
@@ -270,32 +241,26 @@ TEST_F(Roll, ARetirementDropsNothingBeyondItsPublishersRightsThroughAnothersRoll
   EXPECT_EQ(feed.listing(), "A B C EQ:A");
 }
 
-TEST_F(Roll, NoMarkThatAPublisherWritesDeletesAKey) {
-  feed.commit({{"HSET", "B", "dropped_on", "20200101"}, {"HSET", "C", "dropped_on", "20200101"}});
-  feed.load(closes_of("A B"), "main", {.replace = true, .max_delete_percent = 100, .trusted = true});
-  EXPECT_EQ(feed.listing(), "A B C*");
-}
-
 TEST_F(Roll, ReplacesNoValueThatAPublisherKeepsInTheMarksField) {
-  for (const char* value : {"7", "20200101"}) {
+  const LoadRules trusted{.replace = true, .max_delete_percent = 100, .trusted = true};
+  for (const char* value : {"7", "20200101", "20250225", "20250226"}) {
     feed.commit({{"HSET", "C", "dropped_on", value}});
-    EXPECT_EQ(objection_to([&] { roll("A B C"); }), Objection::kForeignMark);
-    EXPECT_EQ(objection_to([&] { roll("A B"); }), Objection::kForeignMark);
+    for (const char* keys : {"A B C", "A B"}) {
+      EXPECT_EQ(objection_to([&] { roll(keys); }), Objection::kForeignMark);
+      EXPECT_EQ(objection_to([&] { feed.load(closes_of(keys), "main", trusted); }), Objection::kForeignMark);
+    }
     EXPECT_EQ(objection_to([&] { plan_retirement(0, feed.view()); }), Objection::kForeignMark);
     EXPECT_EQ(feed.get("C", "dropped_on"), value);
   }
 }
 
-TEST_F(Roll, NorOneThatIsTodaysDate) {
-  feed.commit({{"HSET", "C", "dropped_on", "20250225"}});
-  roll("A B C");
-  expect_failure("cleared", [&] { EXPECT_EQ(feed.get("C", "dropped_on"), "20250225") << "it is cleared"; });
-}
-
-TEST_F(Roll, NorOneWhoseFileIsTrustedForAnotherReason) {
-  feed.commit({{"HSET", "C", "dropped_on", "7"}});
-  feed.load(closes_of("A B C"), "main", {.replace = true, .max_delete_percent = 100, .trusted = true});
-  expect_failure("cleared", [&] { EXPECT_EQ(feed.get("C", "dropped_on"), "7") << "it is cleared"; });
+TEST_F(Roll, NorOneThatIsWrittenAfterItsComparison) {
+  const auto late = feed.prepare(closes_of("A B D"), "main", {true, 100});
+  feed.commit({{"HSET", "C", "dropped_on", "7"}, {"HSET", "D", "dropped_on", "7"}});
+  EXPECT_THROW(feed.send(late.plan, late.file.content), InputError);
+  feed.commit({{"HDEL", "C", "dropped_on"}});
+  feed.send(late.plan, late.file.content);
+  EXPECT_EQ(feed.get("D", "dropped_on"), "7");
 }
 
 TEST_F(Roll, IsRefusedIfItDropsTooMuchThoughOthersListTheKeys) {

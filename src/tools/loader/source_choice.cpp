@@ -109,8 +109,9 @@ SourcedFile read_by_source(const importer::InputFile& file, std::string_view nam
                                   : read_as(feed.state.sources.number_of(name), file, replace, options, feed);
   read.schema = feed.schema;
   // An export of the feed has the mark's column, but only the feed marks keys.
-  if (const std::optional<FieldIndex> mark = drop_mark_of(feed.schema))
-    std::erase(read.content.fields, *mark);
+  if (const std::optional<FieldIndex> mark = drop_mark_of(feed.schema);
+      mark && std::erase(read.content.fields, *mark) > 0)
+    read.exported_mark = mark;
   if (replace && read.content.bad_rows > 0)
     throw LoadRefused(Objection::kBadRows,
                       "--replace would drop the keys of the bad rows, so mend them first");

@@ -57,7 +57,7 @@ class TestFeed : public FeedRecords {
     std::vector<std::string> prefixes = account.key_prefixes;
     if (prefixes.empty()) prefixes.emplace_back();
     if (!account.fields.empty() || !account.may_list) prefixes.clear();
-    return {*this, state_->store().schema(), state_->loads(), prefixes, others_prefixes};
+    return {*this, state_->store().schema(), state_->loads(), prefixes, others};
   }
 
   /// Commits some spelled batches as one version. Throws InputError if one is refused.
@@ -160,7 +160,7 @@ class TestFeed : public FeedRecords {
   }
 
   publishers::PublisherAccount account;
-  std::vector<std::string> others_prefixes;
+  std::vector<loads::PublisherRange> others;
   importer::ImportOptions options;
 
  private:

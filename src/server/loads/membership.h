@@ -1,0 +1,35 @@
+// What the key ledger records of one key and one source.
+#pragma once
+
+#include <chrono>
+
+#include "base/record/load_step.h"
+
+namespace kestrel::loads {
+
+/// A source keeps its number for good, whatever it is called.
+using SourceNumber = std::uint16_t;
+using Day = std::chrono::sys_days;
+
+/// A marked key has just one.
+struct Membership {
+  SourceNumber source = 0;
+  /// Set if the feed has marked the key. Its grace counts from this day: that of the drop, or of a later
+  /// write.
+  std::optional<Day> dropped;
+  bool is_loaded = false;  ///< A load has listed the key. Otherwise it came with a first file or a series.
+  bool is_spared = false;  ///< The marked key may be somebody else's, so no absence deletes it.
+
+  /// None for a series.
+  static std::optional<Membership> of(SeriesId id);
+  /// None unless the listers are those of a dropped key.
+  static std::optional<Membership> drop_in(std::span<const SeriesId> listers);
+  /// A later drop has a higher id.
+  [[nodiscard]] SeriesId id() const;
+};
+
+/// The series of the keys that came with an export, which does not say whose they are. A key leaves it once
+/// any source lists it. It has the form of a source's id, with a number that none can have.
+inline constexpr SeriesId kExportSeries = 0x15'000000'FFFF;
+
+}  // namespace kestrel::loads

@@ -1,0 +1,60 @@
+#include "tools/loader/absences.h"
+
+#include <algorithm>
+
+namespace kestrel::loader {
+namespace {
+
+std::span<const std::string_view> keys_under(std::string_view prefix,
+                                             std::span<const std::string_view> keys) {
+  const auto found = std::ranges::equal_range(
+      keys, prefix, {}, [&](std::string_view key) { return key.substr(0, prefix.size()); });
+  return {found.begin(), found.end()};
+}
+
+}  // namespace
+
+Absences::Absences(loads::SourceNumber source, std::span<const std::string_view> in_file,
+                   std::span<const std::string_view> of_source, const FeedView& feed) {
+  const auto is_used = [&](std::string_view prefix) { return !keys_under(prefix, in_file).empty(); };
+  const auto was_used = [&](std::string_view prefix) {
+    return std::ranges::any_of(keys_under(prefix, of_source), [&](std::string_view key) {
+      return feed.membership(key, source).value_or(loads::Membership()).is_loaded;
+    });
+  };
+  for (const loads::PublisherRange& other : feed.others) {
+    // A publisher that shares any keys with the source's files may be just a stream of their prices.
+    const bool is_provider = other.may_list && !in_file.empty() &&
+                             std::ranges::none_of(other.prefixes, is_used) &&
+                             std::ranges::none_of(other.prefixes, was_used);
+    for (const std::string_view prefix : other.prefixes) {
+      if (is_used(prefix) || (!other.may_list && was_used(prefix))) continue;
+      const bool is_own_range = is_provider && !std::ranges::binary_search(of_source, prefix);
+      Absence& absence = unused_prefixes_[prefix];
+      absence = std::max(absence, is_own_range ? Absence::kForeign : Absence::kDoubtful);
+    }
+  }
+}
+
+Absence Absences::of(std::string_view key) const {
+  Absence absence = Absence::kDelisted;
+  for (; !key.empty(); key.remove_suffix(1)) {
+    if (const auto found = unused_prefixes_.find(key); found != unused_prefixes_.end())
+      absence = std::max(absence, found->second);
+  }
+  return absence;
+}
+
+std::vector<std::string_view> first_keys_under_prefixes(std::span<const std::string_view> in_file,
+                                                        const FeedView& feed) {
+  std::vector<std::string_view> first;
+  for (const loads::PublisherRange& other : feed.others) {
+    for (const std::string_view prefix : other.prefixes) {
+      if (const auto keys = keys_under(prefix, in_file); !keys.empty()) first.push_back(keys.front());
+    }
+  }
+  std::ranges::sort(first);
+  return first;
+}
+
+}  // namespace kestrel::loader

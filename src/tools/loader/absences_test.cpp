@@ -1,0 +1,110 @@
+// What rolls do to keys that came with a feed's first file, and so may be somebody else's.
+#include <gtest/gtest.h>
+
+#include "tools/loader/test_feed.h"
+
+namespace kestrel::loader {
+namespace {
+
+/// With no grace, a key that is taken for delisted is deleted at once.
+struct FirstFile : testing::Test {
+  explicit FirstFile(SeriesId owner = loads::Membership().id()) {
+    feed.declare(closes_source("main", "grace_days = 0"));
+    const std::vector<std::string> keys{"EQ:AA", "EQ:BB", "FX:A"};
+    for (const std::string& key : keys) feed.commit({{"HSET", key, "close", "1"}});
+    feed.give_to_series({owner}, keys);
+  }
+
+  /// The keys after a roll, and after another a year later.
+  std::string after_rolls(const std::string& keys) {
+    feed.roll(closes_of(keys), "main");
+    EXPECT_EQ(feed.prepare(closes_of(keys), "main", {.replace = true}).plan.size(), 0);
+    feed.pass_days(365);
+    feed.restart();
+    feed.roll(closes_of(keys), "main");
+    return feed.listing();
+  }
+
+  TestFeed feed;
+};
+
+TEST_F(FirstFile, KeysUnderAnotherProvidersPrefixStayEvenOnceItIsGone) {
+  feed.others = {{{"EQ:"}}, {{"FX:"}}};
+  EXPECT_EQ(feed.load(closes_of("EQ:AA"), "main", {true, 50, true}).kept.count, 1);
+  EXPECT_EQ(feed.listing(), "EQ:AA FX:A");
+  feed.others.clear();
+  EXPECT_EQ(after_rolls("EQ:AA"), "EQ:AA FX:A");
+  feed.send(plan_retirement(0, feed.view()));
+  EXPECT_EQ(feed.listing(), "FX:A");
+}
+
+TEST_F(FirstFile, TheyAreOnlyMarkedIfItMayNoLongerListKeys) {
+  feed.others = {{{"FX:"}, false}};
+  feed.roll(closes_of("EQ:AA"));
+  feed.others.clear();
+  feed.pass_days(1);
+  feed.commit({{"HSET", "FX:A", "bid", "1"}});
+  EXPECT_EQ(after_rolls("EQ:AA"), "EQ:AA FX:A*");
+  feed.send(plan_purge(0, std::nullopt, feed.view()));
+  EXPECT_EQ(feed.listing(), "EQ:AA");
+}
+
+TEST_F(FirstFile, TheyAreOnlyMarkedByARetirement) {
+  feed.others = {{{"FX:"}}};
+  feed.send(plan_retirement(0, feed.view()));
+  feed.others.clear();
+  feed.declare(closes_source("next"));
+  feed.roll(closes_of("EQ:AA"));
+  EXPECT_EQ(feed.listing(), "EQ:AA FX:A*");
+}
+
+TEST_F(FirstFile, TheLastKeyUnderOneOfAStreamsPrefixesIsMarked) {
+  feed.others = {{{"EQ:A", "EQ:B", "EQ:C"}}};
+  EXPECT_EQ(after_rolls("EQ:AA"), "EQ:AA EQ:BB*");
+}
+
+TEST_F(FirstFile, SoIsOneThatIsItsOnlyPrefix) {
+  feed.others = {{{"EQ:BB"}}};
+  EXPECT_EQ(after_rolls("EQ:AA"), "EQ:AA EQ:BB*");
+}
+
+TEST_F(FirstFile, SoIsOneThatAnUnchangedLaterFileHad) {
+  feed.others = {{{"FX:"}}, {{"EQ:B"}, false}};
+  EXPECT_EQ(feed.roll(closes_of("EQ:AA EQ:BB FX:A")).unchanged, 3);
+  EXPECT_EQ(after_rolls("EQ:AA"), "EQ:AA FX:A*");
+}
+
+struct RebuiltFeed : FirstFile {
+  RebuiltFeed() : FirstFile(loads::kExportSeries) {}
+};
+
+TEST_F(RebuiltFeed, MarksTheKeysThatNoFileHasListedAndDeletesNone) {
+  EXPECT_EQ(objection_to([&] { feed.load(closes_of("EQ:AA"), "", {.replace = true}); }),
+            Objection::kTooManyDrops);
+  EXPECT_EQ(after_rolls("EQ:AA"), "EQ:AA EQ:BB* FX:A*");
+  feed.commit({{"HDEL", "FX:A", "dropped_on"}});
+  EXPECT_EQ(after_rolls("EQ:BB"), "EQ:BB FX:A");
+}
+
+TEST_F(RebuiltFeed, LeavesAKeyToTheSourceThatLoadedIt) {
+  feed.declare(closes_source("rates"));
+  feed.load(closes_of("FX:A"), "rates");
+  EXPECT_EQ(after_rolls("EQ:AA EQ:BB"), "EQ:AA EQ:BB FX:A");
+}
+
+TEST_F(RebuiltFeed, GivesItsKeysToASourceThatAdoptsThem) {
+  feed.declare(closes_source("main", "grace_days = 0"), {"export"});
+  EXPECT_EQ(after_rolls("EQ:AA"), "EQ:AA");
+}
+
+TEST_F(RebuiltFeed, TakesNoLoadOfAnExportForAListing) {
+  feed.roll(closes_of("EQ:AA FX:A"));
+  feed.declare(R"(name = "copy"
+      key = { columns = ["symbol"] }
+      columns = [{ header = "symbol" }, { header = "dropped_on", field = "dropped_on" }])");
+  feed.load("symbol,dropped_on\nEQ:BB,20250225\nFX:A,\nGONE,20250101\n");
+  EXPECT_EQ(after_rolls("EQ:AA"), "EQ:AA EQ:BB*");
+}
+
+}  // namespace
+}  // namespace kestrel::loader
