@@ -49,3 +49,14 @@ def test_a_key_that_is_delisted_just_after_an_export_is_marked(make_feed, tmp_pa
     feed = make_feed(schema=PRINTED, records="symbol,note,dropped_on\nEQ:A,x,\nEQ:B,x,\n")
     roll(feed, tmp_path)
     assert feed.redis().hget("EQ:B", "dropped_on")
+
+
+def test_a_source_that_is_no_toml_stops_no_other(make_feed, tmp_path):
+    feed = make_feed(schema=SCHEMA, records="symbol,note\nEQ:A,x\nEQ:B,x\n")
+    feed.redis().execute_command("KESTREL.LOAD", "SOURCE", "odd", "[")
+    roll(feed, tmp_path)
+    listed = kestrel("source", "list", "--config", feed.servers[0].config).stdout
+    assert [line.split()[:3] for line in listed.splitlines()[1:]] == [
+        ["main", "lists", "1"],
+        ["odd", "invalid", "0"],
+    ]

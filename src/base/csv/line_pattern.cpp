@@ -45,6 +45,8 @@ std::vector<std::size_t> date_lengths(std::string_view text) {
   text = text.substr(0, kLongestFigure);
   std::vector<std::size_t> lengths;
   bool has_figure = false;
+  bool has_name = false;
+  bool is_linked = false;  // As in "3 de marzo de 2025", but not in "1 de 2".
   for (std::size_t at = 0; at < text.size();) {
     std::size_t end = std::min(text.find_first_not_of(kFigures, at), text.size());
     has_figure = has_figure || end > at;
@@ -56,9 +58,15 @@ std::vector<std::size_t> date_lengths(std::string_view text) {
       }
       const std::string word = " " + folded_name(text.substr(at, end - at));
       const bool is_name = word.size() > 3 && kCalendarNames.find(word) != std::string::npos;
+      if (at > 0 && (word == " de" || word == " del")) {
+        is_linked = true;
+        at = end;
+        continue;
+      }
+      has_name = has_name || is_name;
       if (!is_name && (!has_figure || kClockWords.find(word + " ") == std::string::npos)) break;
     }
-    if (has_figure && text.substr(at, end - at) != "may") lengths.push_back(end);
+    if (has_figure && (has_name || !is_linked) && text.substr(at, end - at) != "may") lengths.push_back(end);
     at = end;
   }
   return lengths;

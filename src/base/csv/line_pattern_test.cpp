@@ -38,6 +38,8 @@ TEST(LinePattern, IsProposedForALine) {
       {{"Fund Holdings as of", "Apr 06, 2023"}, "Fund Holdings as of, <date>"},
       {{"TRAILER", "85", "743,100.00", ""}, "TRAILER, <count>, <number>"},
       {{"File Creation Time: 1111202012:13"}, "File Creation Time: <date>"},
+      {{"Precios al 28 de febrero de 2025"}, "Precios al <date>"},
+      {{"Hoja 1 de 1"}, "Hoja 1 de 1"},
       {{"Page 1 of 1, may differ"}, "Page 1 of 1, may differ"}};
   for (const auto& [cells, pattern] : lines) {
     EXPECT_EQ(pattern_for(cells, 85), pattern);

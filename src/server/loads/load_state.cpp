@@ -18,6 +18,7 @@ constexpr std::uint64_t kHasTurnsAndLongIds = 2;
 constexpr std::uint64_t kHasNotes = 4;
 constexpr std::uint64_t kHasSources = 8;
 constexpr std::uint64_t kHasRetiredKeys = 16;
+constexpr std::uint64_t kHasLongRetiredKeys = 32;
 
 /// A note's text held what loaders had guessed about the files, and an empty one withdrew the note.
 SeriesPrefixes read_notes(Reader& in) {
@@ -51,11 +52,13 @@ KeyLedger read_pieces(Reader& in, bool has_short_ids) {
 
 }  // namespace
 
-void LoadState::apply(const LoadChanges& changes) {
+void LoadState::apply(const LoadChanges& changes, std::size_t most_retired) {
   if (changes.unfinished) unfinished = *changes.unfinished;
   sources.apply(changes.ledger.sources);
   for (const LedgerChange& change : changes.ledger.keys) ledger.apply(change);
-  for (const LedgerChange& change : changes.ledger.retired) retired.apply_within(change, kMostRetiredKeys);
+  for (const LedgerChange& change : changes.ledger.retired) {
+    for (const std::uint64_t hash : retired.apply_within(change, most_retired)) long_retired.add(hash);
+  }
   update(turns, changes.turns);
   for (const auto& [name, is_noted] : changes.series_prefixes) {
     series_prefixes.erase(name);
@@ -136,23 +139,26 @@ LoadChanges read_load_changes(Reader& in) {
 void write_load_state(Writer& out, const LoadState& state) {
   write_loads(out, state.unfinished);
   out.varint((state.ledger.started() ? kHasLedger : 0) | kHasTurnsAndLongIds | kHasNotes | kHasSources |
-             (state.retired.started() ? kHasRetiredKeys : 0));
+             (state.retired.started() ? kHasRetiredKeys : 0) |
+             (state.long_retired.empty() ? 0 : kHasLongRetiredKeys));
   write_turns(out, state.turns);
   write_notes(out, state.series_prefixes);
   write_sources(out, state.sources.changes_since({}));
   write_pieces(out, state.ledger);
   write_pieces(out, state.retired);
+  if (!state.long_retired.empty()) state.long_retired.write(out);
 }
 
 LoadState read_load_state(Reader& in) {
   LoadState state{.unfinished = read_loads(in)};
-  const std::uint64_t flags = in.bounded(2 * kHasRetiredKeys - 1);
+  const std::uint64_t flags = in.bounded(2 * kHasLongRetiredKeys - 1);
   const bool is_older = (flags & kHasTurnsAndLongIds) == 0;
   if (!is_older) state.turns = read_turns(in);
   if ((flags & kHasNotes) != 0) state.series_prefixes = read_notes(in);
   if ((flags & kHasSources) != 0) state.sources.apply(read_sources(in));
   if ((flags & kHasLedger) != 0) state.ledger = read_pieces(in, is_older);
   if ((flags & kHasRetiredKeys) != 0) state.retired = read_pieces(in, false);
+  if ((flags & kHasLongRetiredKeys) != 0) state.long_retired = KeyFilter::read(in);
   return state;
 }
 

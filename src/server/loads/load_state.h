@@ -4,6 +4,7 @@
 #include "base/record/commit.h"
 #include "base/record/for_each.h"
 #include "base/record/schema.h"
+#include "server/loads/key_filter.h"
 #include "server/loads/key_ledger.h"
 #include "server/loads/sources.h"
 #include "server/loads/turns.h"
@@ -11,7 +12,7 @@
 
 namespace kestrel::loads {
 
-/// Beyond about this many retired keys, the feed forgets those that were dropped first.
+/// Beyond about this many retired keys, those that were dropped first are kept only in a filter.
 inline constexpr std::size_t kMostRetiredKeys = std::size_t{1} << 22U;
 
 /// Whether release 0.4.0 had a note of a series' files under a prefix. Each prefix may be another provider's.
@@ -47,6 +48,7 @@ struct LoadState {
   /// Of the keys that a source dropped and that have since been deleted. A write lists one again with its
   /// mark.
   KeyLedger retired;
+  KeyFilter long_retired;  ///< Those for which `retired` had no more room.
   Sources sources;
   Turns turns;
   Day today;                       ///< Of the last version. It is not stored, since that version's time is.
@@ -56,7 +58,7 @@ struct LoadState {
   void set_time(FeedTime time) {
     today = Day(std::chrono::floor<std::chrono::days>(time.time_since_epoch()));
   }
-  void apply(const LoadChanges& changes);
+  void apply(const LoadChanges& changes, std::size_t most_retired = kMostRetiredKeys);
   /// Completes the next version once it has its time: the commit says what is unfinished after `changes`,
   /// and the loads that have a batch in it take its time.
   void stamp(LoadChanges& changes, Commit& commit) const;

@@ -3,7 +3,6 @@
 #include <map>
 #include <random>
 
-#include "expected_failure.h"
 #include "server/loads/load_state.h"
 
 namespace kestrel::loads {
@@ -198,25 +197,6 @@ TEST(KeyLedger, ForgetsTheEarliestRetiredKeysBeyondItsBound) {
   EXPECT_LE(kept, kMost);
   EXPECT_GT(retired.sizes()[id_of(40)], 950);
   EXPECT_LT(retired.sizes()[id_of(1)], 50);
-}
-
-// A tick of a key that the ledger has forgotten lists it without its mark.
-TEST(KeyLedger, KnowsARetiredKeyHoweverManyFollowIt) {
-  constexpr std::size_t kMost = 8192;
-  const auto retired_on = [](int day) {
-    return LedgerChange{{Membership{0, Day(std::chrono::days(day))}.id()}};
-  };
-  LedgerChange first = retired_on(1);
-  first.key_hashes = {key_hash("GONE")};
-  LedgerChange later = retired_on(2);
-  for (std::size_t key = 0; key < 4 * kMost; ++key) later.key_hashes.push_back(key_hash(std::to_string(key)));
-
-  KeyLedger retired;
-  const auto is_known = [&] { return !retired.listers_of(key_hash("GONE")).empty(); };
-  retired.apply_within(first, kMost);
-  ASSERT_TRUE(is_known());
-  retired.apply_within(later, kMost);
-  expect_failure("forgotten", [&] { EXPECT_TRUE(is_known()) << "it is forgotten"; });
 }
 
 TEST(Sources, AFullTableIsAnErrorThatChangesNothing) {

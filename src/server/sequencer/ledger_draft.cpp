@@ -39,6 +39,9 @@ LedgerDraft::Standing LedgerDraft::standing_of(std::string_view key) const {
   if (const auto found = changed_.find(hash); found != changed_.end()) return found->second;
   const bool listed = store_.has(key);
   const std::span<const SeriesId> listers = (listed ? loads_.ledger : loads_.retired).listers_of(hash);
+  // The filter may be wrong, so no roll is to delete the key.
+  if (!listed && listers.empty() && loads_.long_retired.may_have(hash))
+    return {false, {Membership{.dropped = loads_.today, .is_spared = true}.id()}};
   return {listed, {listers.begin(), listers.end()}};
 }
 

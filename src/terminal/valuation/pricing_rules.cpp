@@ -44,7 +44,7 @@ Json as_list(const Json& value) { return value.is_array() ? value : Json::array(
 void refuse_unknown_rules(const Json& json) {
   constexpr std::array kKnown = {"price",          "no_value",         "currency",           "multiplier",
                                  "name",           "default_currency", "default_multiplier", "rate_key",
-                                 "cross_currency", "minor_units"};
+                                 "cross_currency", "minor_units",      "true_prices"};
   for (const auto& rule : json.items()) {
     if (std::ranges::find(kKnown, rule.key()) != kKnown.end()) continue;
     throw UnusableRules(fmt::format("the feed's valuation rule {} is not one of: {}", in_quotes(rule.key()),
@@ -78,6 +78,8 @@ PricingRules parse(const std::string& text) {
     rules.prices = as_list(json.value("price", Json::array())).get<std::vector<std::string>>();
     for (const Json& marker : as_list(json.value("no_value", Json::array())))
       rules.no_values.push_back(to_amount(marker));
+    for (const Json& price : as_list(json.value("true_prices", Json::array())))
+      rules.true_prices.push_back(to_amount(price));
     rules.currency = json.value("currency", "");
     rules.multiplier = json.value("multiplier", "");
     rules.name = json.value("name", "");

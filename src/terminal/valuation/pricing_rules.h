@@ -21,6 +21,7 @@ struct MinorUnit {
 struct PricingRules {
   std::vector<std::string> prices;  ///< The first with a value counts.
   std::vector<Amount> no_values;    ///< Prices that mean "none".
+  std::vector<Amount> true_prices;  ///< Those that look as if they did, and do not.
   // Field names, each empty if the feed has no such field.
   std::string currency;
   std::string multiplier;

@@ -7,6 +7,7 @@
 #include <functional>
 #include <span>
 
+#include "base/csv/placeholder.h"
 #include "base/record/basics.h"
 #include "base/record/drop_mark.h"
 #include "base/record/text.h"
@@ -53,7 +54,7 @@ class Pricer {
     if (!record.present) {
       position.problem = why_missing(record);
     } else if (!position.price) {
-      position.problem = "no price";
+      if (position.problem.empty()) position.problem = "no price";
     } else if (multiplier_ && !position.multiplier) {
       position.problem = "no multiplier";
     } else if (currency_ && position.currency.empty()) {
@@ -69,10 +70,22 @@ class Pricer {
   [[nodiscard]] bool has_names() const { return name_.has_value(); }
 
  private:
+  [[nodiscard]] bool may_be_placeholder(const Amount& price) const {
+    // Markets do pass through 9999.99 and 99999.99.
+    constexpr double kLargestUsualPrice = 200'000;
+    return (!price.positive() || price.approximate() > kLargestUsualPrice) &&
+           csv::is_placeholder_number(price.text()) && std::ranges::count(rules_.true_prices, price) == 0;
+  }
+
   void find_price(const Record& record, Position& position) const {
     for (std::size_t choice = 0; choice < prices_.size(); ++choice) {
       std::optional<Amount> price = Amount::of(record.cells[prices_[choice]]);
       if (!price || std::ranges::find(rules_.no_values, *price) != rules_.no_values.end()) continue;
+      if (may_be_placeholder(*price)) {
+        position.problem =
+            fmt::format("its price of {} may stand for none, and the feed's rules do not say", price->text());
+        return;
+      }
       position.price = std::move(price);
       position.price_field = rules_.prices[choice];
       return;

@@ -127,6 +127,23 @@ TEST_F(Valuing, IsPartialWhileAPublisherOfItsKeysIsSilent) {
   EXPECT_TRUE(valuation.partial());
 }
 
+TEST(PricesThatMayStandForNone, AreNotValuedUnlessTheRulesSayWhatTheyAre) {
+  const auto value_at = [](std::int64_t last, const std::string& rule = "") {
+    const FeedInfo info{
+        1, {{"last", Type::kInt}, {"close", Type::kInt}}, R"({"price": ["last", "close"])" + rule + "}"};
+    const auto portfolio = std::make_shared<Portfolio>(
+        Portfolio{.holdings = {{.quantity = Amount(Decimal{2, 0})}}, .basis = Basis::kStandard});
+    const Valuation valuation = value_portfolio(portfolio, pricing_rules(info),
+                                                {.fields = info.fields, .records = {{"A", true, {last, 5}}}});
+    return valuation.partial() ? valuation.positions.at(0).problem : valuation.totals.at(0).value.text();
+  };
+  for (const std::int64_t mark : {-1, -999, 999'999, 2'147'483'647})
+    EXPECT_THAT(value_at(mark), testing::HasSubstr("may stand for none"));
+  EXPECT_EQ(value_at(-10), "-20");
+  EXPECT_EQ(value_at(-1, R"(, "true_prices": ["-1.00"])"), "-2");
+  EXPECT_EQ(value_at(-1, R"(, "no_value": ["-1"])"), "10");
+}
+
 TEST(DroppedKeys, AreCountedAndNamedAndMakeTheTotalPartial) {
   const FeedInfo info{1, {{"last", Type::kInt}, {"dropped_on", Type::kInt}}, R"({"price": "last"})"};
   const PricingRules rules = pricing_rules(info);

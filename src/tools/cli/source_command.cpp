@@ -38,8 +38,10 @@ struct DraftSource {
     loader::LiveFeed feed = flags.open();
     const loader::FeedView view = feed.view(loader::LiveFeed::Ledger::kLeftOut);
     std::vector<importer::Source> declared;
-    for (const loads::SourceNumber number : view.state.sources.numbers())
-      declared.push_back(view.source(number));
+    for (const loads::SourceNumber number : view.state.sources.numbers()) {
+      if (std::optional<importer::Source> source = view.readable_source(number))
+        declared.push_back(std::move(*source));
+    }
     return draft.run(&view.schema, declared);
   }
 };
@@ -79,11 +81,12 @@ struct ListSources {
     const std::vector<loader::FeedView::Counts> counts = view.counts();
     fmt::print("{:<24} {:<8} {:>9} {:>9} {:>10}\n", "source", "role", "keys", "marked", "grace_days");
     for (const loads::SourceNumber number : view.state.sources.numbers()) {
-      const importer::Source source = view.source(number);
-      const char* role = source.role == importer::Role::kLists ? "lists" : "updates";
-      fmt::print("{:<24} {:<8} {:>9} {:>9} {:>10}\n", source.name,
-                 view.state.sources[number].is_retired ? "retired" : role, counts[number].listed,
-                 counts[number].marked, source.grace_days);
+      const loads::DeclaredSource& declared = view.state.sources[number];
+      const std::optional<importer::Source> source = view.readable_source(number);
+      const char* role = !source ? "invalid" : source->role == importer::Role::kLists ? "lists" : "updates";
+      fmt::print("{:<24} {:<8} {:>9} {:>9} {:>10}\n", declared.name, declared.is_retired ? "retired" : role,
+                 counts[number].listed, counts[number].marked,
+                 source ? std::to_string(source->grace_days) : "");
     }
     const std::vector<loader::OldSeries> old = loader::old_series(view, flags.bundle());
     if (!old.empty()) fmt::print("\nKeys that `kestrel source apply --adopt` can give to a source:\n");

@@ -8,12 +8,15 @@
 #include "base/csv/column_name.h"
 #include "base/csv/placeholder.h"
 #include "base/record/text.h"
+#include "tools/importer/record_maker.h"
 
 namespace kestrel::drafting {
 namespace {
 
 constexpr std::size_t kFewValues = 256;
 constexpr std::size_t kRowsToAValue = 4;
+/// With fewer different last digits, prices may move in halves or quarters.
+constexpr std::size_t kFreeDigits = 5;
 
 }  // namespace
 
@@ -22,7 +25,8 @@ ColumnHabits::ColumnHabits(const importer::Source& source, std::size_t column, c
       field_(field),
       separator_(source.separator),
       width_(source.columns.size()),
-      doubts_mark_(!source.decimal_mark && source.separator != ',') {}
+      doubts_mark_(!source.decimal_mark && source.separator != ','),
+      decimal_mark_(source.decimal_mark.value_or('.')) {}
 
 void ColumnHabits::add(const csv::TableRow& row) {
   const std::string_view cell = csv::trimmed(reader_.filled(row));
@@ -41,6 +45,11 @@ void ColumnHabits::add(const csv::TableRow& row) {
 void ColumnHabits::add_number(std::string_view cell, std::uint64_t line) {
   const auto is_digit = [](char it) { return it >= '0' && it <= '9'; };
   if (doubts_mark_ && field_->type != FieldType::kTimestamp) marks_.add(cell, line);
+  const std::string_view fraction = importer::fraction_of(cell, decimal_mark_);
+  if (const std::size_t last = fraction.find_last_not_of('0'); last != std::string::npos) {
+    ++endings_[last + 1].numbers;
+    endings_[last + 1].last_digits.set(static_cast<std::size_t>(fraction[last] - '0'));
+  }
   has_leading_zeros_ =
       has_leading_zeros_ || (field_->type == FieldType::kInt && importer::has_leading_zero(cell));
   if (is_digit(cell.front()) && std::ranges::all_of(cell, [](char it) { return it >= ',' && it <= '9'; }))
@@ -53,8 +62,22 @@ void ColumnHabits::add_number(std::string_view cell, std::uint64_t line) {
   }
 }
 
+std::size_t ColumnHabits::usual_decimals() const {
+  if (field_ == nullptr || field_->type != FieldType::kDecimal ||
+      filled_ < importer::kNumbersThatShowDecimals)
+    return 0;
+  std::size_t numbers = 0;
+  for (auto ending = endings_.rbegin(); ending != endings_.rend(); ++ending) {
+    numbers += ending->second.numbers;
+    if (2 * numbers > filled_ && ending->second.last_digits.count() >= kFreeDigits)
+      return std::min<std::size_t>(ending->first, field_->scale);
+  }
+  return 0;
+}
+
 void ColumnHabits::declare(importer::SourceColumn& column, Notes& notes) const {
   if (!sign_.empty()) column.sign = sign_;
+  column.decimals = usual_decimals();
   column.exponents = column.exponents || has_exponents_;
   column.line_breaks = column.line_breaks || has_line_breaks_;
   if (has_leading_zeros_ && !column.leading_zeros) {

@@ -1,6 +1,8 @@
 // What a source must declare of a column whose field is known.
 #pragma once
 
+#include <bitset>
+#include <map>
 #include <set>
 
 #include "tools/drafting/notes.h"
@@ -16,7 +18,7 @@ class ColumnHabits {
 
   void add(const csv::TableRow& row);
 
-  /// Adds the sign, exponents, line breaks and marks for no value that the cells had.
+  /// Adds the sign, decimals, exponents, line breaks and marks for no value that the cells had.
   void declare(importer::SourceColumn& column, Notes& notes) const;
   [[nodiscard]] std::size_t filled() const { return filled_; }
   /// Its field's name says that it describes the instrument, and it has values.
@@ -27,6 +29,13 @@ class ColumnHabits {
   [[nodiscard]] const NumberMarks& marks() const { return marks_; }
 
  private:
+  struct Ending {
+    std::size_t numbers = 0;
+    std::bitset<10> last_digits;
+  };
+
+  /// The most that half of its numbers use freely, and that its field keeps.
+  [[nodiscard]] std::size_t usual_decimals() const;
   void add_number(std::string_view cell, std::uint64_t line);
 
   importer::ColumnReader reader_;
@@ -34,6 +43,8 @@ class ColumnHabits {
   char separator_;
   std::size_t width_;
   bool doubts_mark_;
+  char decimal_mark_;
+  std::map<std::size_t, Ending> endings_;  ///< By the count of decimals, less any zeros at their end.
   std::size_t filled_ = 0;
   std::size_t words_ = 0;
   std::set<std::string, std::less<>> values_;  ///< Until they are many.

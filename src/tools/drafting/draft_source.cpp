@@ -10,6 +10,7 @@
 #include "base/record/text.h"
 #include "tools/drafting/column_habits.h"
 #include "tools/drafting/key_shape.h"
+#include "tools/importer/exports.h"
 #include "tools/importer/row_lots.h"
 #include "tools/importer/saved_options.h"
 #include "tools/importer/source_options.h"
@@ -201,6 +202,7 @@ class SourceDrafter {
             fmt::format("the feed's keys are made from {}, and the file lacks a part: give --key",
                         fmt::join(names, " and ")));
       if (names.empty() || !std::ranges::all_of(names, is_there)) names = {schema_.fields[kKeyField].name};
+      if (!is_there(names.front()) && importer::has_exports_key(source)) names = {outline_.names.front()};
     }
     source.key.columns.clear();
     for (const std::string& name : names) {
@@ -287,6 +289,7 @@ class SourceDrafter {
   [[nodiscard]] std::vector<std::string> strays(std::vector<std::size_t> taken) const {
     const Source& source = outline_.source;
     for (const std::string& label : source.key.columns) taken.push_back(source.column(label));
+    if (importer::ends_like_export(source)) taken.push_back(source.columns.size() - 1);
     if (source.deletes) taken.push_back(source.column(source.deletes->column));
     std::vector<std::string> names;
     for (std::size_t at = 0; at < source.columns.size(); ++at) {

@@ -8,8 +8,10 @@
 #include <set>
 
 #include "base/csv/column_name.h"
+#include "base/csv/placeholder.h"
 #include "base/record/text.h"
 #include "tools/drafting/draft_source.h"
+#include "tools/drafting/price_doubts.h"
 #include "tools/importer/column_reader.h"
 #include "tools/importer/number_cell.h"
 
@@ -43,14 +45,12 @@ struct RuleColumn {
   importer::ColumnReader reader;
   std::optional<std::pair<std::int64_t, std::int64_t>> range;  ///< But for the marks.
   std::set<std::string> marks;                                 ///< Numbers that vendors write for no value.
+  std::vector<std::int64_t> numbers;                           ///< All but the marks.
   std::set<std::string> texts;
   bool has_sign = false;
   bool has_twin = false;  ///< Another column is named as well for the same rule.
 
   void add(const csv::TableRow& row, char decimal_mark) {
-    // -1, a run of nines, or the least or largest number of 32 or 64 bits, whatever its scale.
-    static const RE2 kMark(
-        R"(-10*|-9{3,}0*|9{6,}0*|-?(214748364[78]|429496729[56]|922337203685477[56]\d{3})0*)");
     const std::string_view cell = csv::trimmed(reader.filled(row));
     if (field->type == FieldType::kText && !cell.empty() && texts.size() < kMostCurrencies)
       texts.emplace(cell);
@@ -58,12 +58,10 @@ struct RuleColumn {
     if (!plain || is_textual(field->type)) return;
     has_sign = has_sign || !importer::currency_sign(cell).empty();
     const std::int64_t number = std::get<std::int64_t>(parse_value(*field, *plain));
-    std::string digits = *plain;
-    std::erase(digits, '.');
-    if (RE2::FullMatch(digits, kMark) &&
-        (!digits.starts_with("-1") || number == std::get<std::int64_t>(parse_value(*field, "-1")))) {
+    if (csv::is_placeholder_number(*plain)) {
       marks.insert(*plain);
     } else {
+      numbers.push_back(number);
       range = {std::min(number, range ? range->first : number),
                std::max(number, range ? range->second : number)};
     }
@@ -161,16 +159,21 @@ RuleColumns price_columns(const importer::Source& source, const Schema& schema) 
   return prices;
 }
 
-void propose_prices(const RuleColumns& prices, nlohmann::ordered_json& rules, Notes& notes) {
+void propose_prices(RuleColumns& prices, nlohmann::ordered_json& rules, Notes& notes) {
   // Where prices go below zero, as those of spreads do, -1 is one like any other.
   const bool has_negatives =
       std::ranges::any_of(prices, [](const RuleColumn& it) { return it.range && it.range->first < 0; });
-  if (!has_negatives) rules["no_value"].push_back("-1");
-  for (const RuleColumn& price : prices) {
+  const auto is_minus_one = [](const std::string& mark) { return mark.starts_with("-1"); };
+  const bool has_minus_one = std::ranges::any_of(
+      prices, [&](const RuleColumn& it) { return std::ranges::any_of(it.marks, is_minus_one); });
+  if (has_negatives && !has_minus_one) rules["true_prices"].push_back("-1");
+  if (has_negatives && has_minus_one)
+    notes.emplace_back(
+        R"(A price of -1 may be true or stand for none, so it is not valued. Add it to "true_prices" or to "no_value")");
+  for (RuleColumn& price : prices) {
     rules["price"].push_back(price.field->name);
-    for (const std::string& mark : price.marks) {
-      if (has_negatives || mark != "-1") rules["no_value"].push_back(mark);
-    }
+    if (has_negatives) std::erase_if(price.marks, is_minus_one);
+    for (const std::string& mark : price.marks) rules["no_value"].push_back(mark);
     price.describe("price", notes);
   }
 }
@@ -205,10 +208,14 @@ DraftedRules draft_valuation(const importer::InputFile& file, const importer::So
       return propose_none("another column may be meant in place of " +
                           in_quotes(columns->front().field->name));
   }
+  PoundPrices pounds(*prices.front().field);
   for_each_full_row(file, source, [&](const csv::TableRow& row) {
+    const std::size_t priced = prices.front().numbers.size();
     for (RuleColumns* columns : {&prices, &currencies, &multipliers}) {
       for (RuleColumn& column : *columns) column.add(row, source.decimal_mark.value_or('.'));
     }
+    if (!currencies.empty() && prices.front().numbers.size() > priced)
+      pounds.add(row, csv::trimmed(currencies.front().reader.filled(row)), prices.front().numbers.back());
   });
   nlohmann::ordered_json rules = {{"price", nlohmann::json::array()},
                                   {"no_value", nlohmann::ordered_json::array({"0"})}};
@@ -220,6 +227,14 @@ DraftedRules draft_valuation(const importer::InputFile& file, const importer::So
   if (!multipliers.empty() &&
       (multipliers.front().field->type == FieldType::kText || is_decorated(multipliers.front().field->name)))
     return propose_none(in_quotes(multipliers.front().field->name) + " is not a plain multiplier");
+  if (pounds.may_be_pence())
+    return propose_none(
+        "its prices in GBP are so high that they may be pence. If they are, write GBX for them");
+  for (const RuleColumn& price : prices) {
+    if (const std::optional<std::int64_t> mark = suspected_mark(price.numbers, *price.field))
+      return propose_none(fmt::format("{} in {} may stand for no value. If it does, give it to --no-value",
+                                      format_value(*price.field, *mark), in_quotes(price.field->name)));
+  }
   propose_prices(prices, rules, notes);
   if (!named.empty()) rules["default_currency"] = named;
   if (named.empty() && currency != nullptr) rules["currency"] = currency->field->name;

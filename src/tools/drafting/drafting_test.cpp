@@ -377,7 +377,7 @@ TEST_F(Draft, SeesWhatASpreadsheetOrAStrayQuoteHasDone) {
 TEST_F(Draft, ProposesValuationRulesFromNames) {
   EXPECT_EQ(
       rules_for("Name,Ticker,Strike,Close,Last Sale,Ccy,Multiplier,Lot Size\nAlpha,AAA,5,1,2,USD,100,10\n"),
-      R"({"price":["Last Sale","Close"],"no_value":["0","-1"],"currency":"Ccy","multiplier":"Multiplier","name":"Name"})");
+      R"({"price":["Last Sale","Close"],"no_value":["0"],"currency":"Ccy","multiplier":"Multiplier","name":"Name"})");
   EXPECT_EQ(schema.fields[kKeyField].name, "Ticker");
   EXPECT_THAT(notes, HasSubstr("The multiplier 'Multiplier' runs from 100 to 100"));
   EXPECT_THAT(rules_for("symbol,bid,ask\nAAA,1,2\n"), HasSubstr(R"("price":["bid"])"));
@@ -389,15 +389,13 @@ TEST_F(Draft, TakesNoMarkForAPriceOrAMultiplier) {
   for (const std::string mark :
        {"-1", "-1.00", "-9999", "999999.99", "2147483647", "-2147483648", "214748.3647", "4294967295"}) {
     EXPECT_THAT(rules_for("symbol,last\nAAA," + mark + "\nBBB,20.5\n"),
-                HasSubstr(R"("no_value":["0",")" + (mark == "-1" ? mark : R"(-1",")" + mark) + "\"]"));
+                HasSubstr(R"("no_value":["0",")" + mark + "\"]"));
     EXPECT_THAT(drafted("symbol,close,multiplier\nAAA,5," + mark + "\nBBB,5,50\n"),
                 testing::StartsWith("AAA 5  / BBB 5 50"));
     EXPECT_THAT(notes, HasSubstr("Took " + mark));
   }
   for (const std::string price : {"-10", "-0.10", "-37.63", "99.99", "9999"})
-    EXPECT_THAT(rules_for("symbol,last\nAAA," + price + "\n"),
-                HasSubstr(price.starts_with('-') ? R"("no_value":["0"])" : R"("no_value":["0","-1"])"))
-        << price;
+    EXPECT_THAT(rules_for("symbol,last\nAAA," + price + "\n"), HasSubstr(R"("no_value":["0"])")) << price;
   rules_for("symbol,last\nAAA,-5\n");
   EXPECT_THAT(notes, HasSubstr("If a negative one stands for no value"));
   EXPECT_EQ(rules_for("symbol,close,multiplier\nAAA,5,50 USD\n"), "");
@@ -428,23 +426,64 @@ TEST_F(Draft, ProposesOnlyACurrencyThatItCanName) {
 }
 
 TEST_F(Draft, TakesMinusOneForAPriceWhereOthersAreNegative) {
-  EXPECT_THAT(rules_for("symbol,last,close\nAAA,0.25,-0.40\nBBB,70,71\n"), HasSubstr(R"("no_value":["0"])"));
+  EXPECT_THAT(rules_for("symbol,last,close\nAAA,0.25,-0.40\nBBB,70,71\n"),
+              HasSubstr(R"("no_value":["0"],"true_prices":["-1"])"));
 }
 
-TEST_F(Draft, TakesMinusOneForThePriceOfASpreadThatWasPositive) {
-  const std::string rules = rules_for("symbol,last,close\nCLG7-CLH7,0.25,0.40\n");
-  expect_failure("it is no price", [&] { EXPECT_THAT(rules, HasSubstr(R"(["0"])")) << "it is no price"; });
+TEST_F(Draft, LeavesMinusOneOpenWhereTheFileDoes) {
+  for (const std::string rows : {"A,0.25\n", "A,-0.25\nB,-1.00\n"})
+    EXPECT_EQ(rules_for("symbol,last\n" + rows), R"({"price":["last"],"no_value":["0"]})");
 }
 
 TEST_F(Draft, TakesNoPenceForPounds) {
-  const std::string rules = rules_for("symbol,last,currency\nVOD,70.5,GBP\n");
+  const std::string header = "symbol,last,currency\n";
+  for (const char* rows : {"VOD,70.5,GBP\n", "VOD.L,70.5,GBP\nIBM,200,USD\n"})
+    EXPECT_EQ(rules_for(header + rows), "") << rows;
+  EXPECT_THAT(notes, HasSubstr("may be pence"));
+  for (const char* rows : {"VOD.L,0.7,GBP\nBP.L,4.5,GBP\nAZN.L,120,GBP\n", "VOD.L,70.5,GBX\nVUSA.L,90,GBP\n"})
+    EXPECT_NE(rules_for(header + rows), "") << rows;
+}
+
+TEST_F(Draft, NorThoseOfPennyShares) {
+  const std::string rules = rules_for("symbol,last,currency\nAAA,7.5,GBP\n");
   expect_failure("as pounds", [&] { EXPECT_EQ(rules, "") << "they are valued as pounds"; });
 }
 
-// A limit: the file shows nothing that could tell these from prices.
-TEST_F(Draft, TakesAnUnusualMarkAndPenceBesidePoundsAsWritten) {
-  EXPECT_EQ(rules_for("symbol,last,currency\nVOD,70.5,GBP\nAAA,12345,GBP\n"),
-            R"({"price":["last"],"no_value":["0","-1"],"currency":"currency"})");
+TEST_F(Draft, AsksAboutAPriceThatLiesApartAndRepeatsOrIsAllNines) {
+  const std::string start = "symbol,last\nA,70.5\nB,20\n";
+  for (const char* rows : {"C,-2\nD,-2\n", "C,-99\n", "C,9999\n", "C,12345\nD,12345\n"}) {
+    EXPECT_EQ(rules_for(start + rows), "") << rows;
+    EXPECT_THAT(notes, HasSubstr("may stand for no value"));
+  }
+  for (const char* rows : {"C,70.5\n", "C,-2\nD,-2\nE,-0.5\n"})
+    EXPECT_NE(rules_for(start + rows), "") << rows;
+}
+
+TEST_F(Draft, DeclaresDecimalsSoThatARoundedFileIsRefused) {
+  const auto file = [](double first, int decimals, int rows = 30) {
+    std::string text = "symbol,last\n";
+    for (int row = 0; row < rows; ++row)
+      text += fmt::format("S{},{:.{}f}\n", row, first + 0.0137 * row, decimals);
+    return text;
+  };
+  drafted(file(1, 4));
+  EXPECT_THAT(read(file(1.1, 2)), HasSubstr("may have rounded"));
+  EXPECT_THAT(read(file(1.1, 2), {.trusted = true}), testing::StartsWith("S0 1.1000"));
+  EXPECT_THAT(read(file(1.1, 2, 5)), testing::StartsWith("S0 1.1000"));
+  EXPECT_THAT(read(file(1.1, 4)), testing::StartsWith("S0 1.1000"));
+  const importer::Source earlier = source;
+  EXPECT_THAT(created(file(1.1, 2), {}, &earlier), testing::StartsWith("S0 1.1000"));
+}
+
+TEST_F(Draft, ReadsAnExportAsItWasWritten) {
+  drafted("symbol,last\nA,1.5\n");
+  EXPECT_EQ(created("symbol,last,present\nA,2.5,1\n"), "A 2.5");
+  EXPECT_EQ(created("key,last,present\nA,2.5,1\n"), "A 2.5");
+}
+
+// A limit: the file shows nothing that could tell this from a dear share.
+TEST_F(Draft, TakesAnUnusualMarkThatComesOnceAsWritten) {
+  EXPECT_EQ(rules_for("symbol,last\nVOD,70.5\nAAA,12345\n"), R"({"price":["last"],"no_value":["0"]})");
   EXPECT_THAT(notes, HasSubstr("runs from 70.5 to 12345.0"));
 }
 

@@ -51,4 +51,11 @@ void refuse_two_way(std::string_view column, const CellAt& cell) {
                   in_quotes(column), cell.describe()));
 }
 
+std::string_view fraction_of(std::string_view cell, char decimal_mark) {
+  const std::size_t mark = cell.rfind(decimal_mark);
+  if (mark == std::string::npos) return {};
+  cell.remove_prefix(mark + 1);
+  return {cell.begin(), std::ranges::find_if(cell, [](char it) { return it < '0' || it > '9'; })};
+}
+
 }  // namespace kestrel::importer

@@ -29,4 +29,7 @@ struct CellAt {
 /// Asks for the decimal mark.
 [[noreturn]] void refuse_two_way(std::string_view column, const CellAt& cell);
 
+/// The digits that are written after the decimal mark.
+std::string_view fraction_of(std::string_view cell, char decimal_mark);
+
 }  // namespace kestrel::importer

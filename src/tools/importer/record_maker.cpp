@@ -3,12 +3,14 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/split.hpp>
 #include <nlohmann/json.hpp>
 #include <tuple>
 #include <utility>
 
 #include "base/record/text.h"
 #include "server/store/record_checks.h"
+#include "tools/importer/exports.h"
 
 namespace kestrel::importer {
 namespace {
@@ -23,6 +25,8 @@ void append_cells(csv::TableRow& row, std::string_view line, char separator) {
   row.cells.push_back(line);
 }
 
+}  // namespace
+
 std::vector<bool> price_flags(const Schema& schema) {
   std::vector<bool> flags(schema.fields.size());
   if (schema.valuation.empty()) return flags;
@@ -35,15 +39,14 @@ std::vector<bool> price_flags(const Schema& schema) {
   return flags;
 }
 
-}  // namespace
-
 RecordMaker::RecordMaker(const Source& source, const Schema& schema)
     : source_(source),
       schema_(schema),
       key_pattern_(source.key.pattern, RE2::Quiet),
       keys_(source),
       is_price_(price_flags(schema)),
-      values_(schema.fields.size()) {
+      values_(schema.fields.size()),
+      decimals_(schema.fields.size()) {
   for (std::size_t column = 0; column < source.columns.size(); ++column) {
     if (const std::optional<FieldIndex> field = schema.find(source.columns[column].field)) {
       fields_.push_back(*field);
@@ -90,8 +93,14 @@ bool RecordMaker::spans_rows(const csv::TableRow& row, std::size_t column) const
     last.cells.insert(last.cells.end(), cell + 1, row.cells.end());
     const std::size_t width = row.cells.size();
     if (first.cells.size() != width || last.cells.size() != width) return false;
-    const bool has_whole_row = std::cmp_greater_equal(std::ranges::count(*cell, separator), 2 * (width - 1));
-    return has_whole_row || (is_record(first) && is_record(last));
+    if (is_record(first) && is_record(last)) return true;
+    std::vector<std::string> lines;
+    boost::split(lines, *cell, [](char byte) { return byte == '\r' || byte == '\n'; });
+    return std::any_of(lines.begin() + 1, lines.end() - 1, [&](const std::string& line) {
+      csv::TableRow whole;
+      append_cells(whole, line, separator);
+      return whole.cells.size() == width && is_record(whole);
+    });
   });
 }
 
@@ -131,6 +140,7 @@ std::string RecordMaker::key_of(const csv::TableRow& row) const {
 
 const Row& RecordMaker::read(const csv::TableRow& row) {
   check_width(row);
+  check_not_missing_from_export(source_, row);
   watch_line_breaks(row);
   watch_last_cell(row.cells.back());
   values_[kKeyField] = key_of(row);
@@ -153,6 +163,9 @@ void RecordMaker::watch_number(std::string_view cell, FieldIndex field, std::uin
     throw InputError(fmt::format("field {}: the price {} would be rounded to zero: raise the field's scale",
                                  in_quotes(declared.name), in_quotes(cell)));
   }
+  decimals_[field].numbers += std::get<std::int64_t>(values_[field]) == 0 ? 0 : 1;
+  decimals_[field].most =
+      std::max(decimals_[field].most, fraction_of(cell, source_.decimal_mark.value_or('.')).size());
   const bool is_whole = declared.type == FieldType::kInt && !source_.decimal_mark;
   if ((is_mark_proved_ && !is_whole) || cell.find_first_of(".,") == std::string::npos) return;
   const bool reads_both_ways = plain_amount(cell, '.') && plain_amount(cell, ',');
@@ -166,11 +179,29 @@ void RecordMaker::absorb(const RecordMaker& later) {
   if (!swallowing_line_) swallowing_line_ = later.swallowing_line_;
   if (!two_way_) two_way_ = later.two_way_;
   is_mark_proved_ = is_mark_proved_ || later.is_mark_proved_;
+  for (const FieldIndex field : fields_) {
+    decimals_[field].numbers += later.decimals_[field].numbers;
+    decimals_[field].most = std::max(decimals_[field].most, later.decimals_[field].most);
+  }
   if (later.rows_ == 0) return;
   least_tail_ = std::min({least_tail_, later.least_tail_, rows_ > 0 ? last_tail_ : SIZE_MAX});
   most_tail_ = std::max({most_tail_, later.most_tail_, last_tail_});
   last_tail_ = later.last_tail_;
   rows_ += later.rows_;
+}
+
+void RecordMaker::check_decimals() const {
+  for (const SourceColumn& column : source_.columns) {
+    const std::optional<FieldIndex> field = schema_.find(column.field);
+    if (!field || decimals_[*field].numbers < kNumbersThatShowDecimals ||
+        decimals_[*field].most >= column.decimals)
+      continue;
+    throw InputError(
+        fmt::format("no number of {} has over {} decimals, and the source has {}, so a spreadsheet may have "
+                    "rounded them. If "
+                    "they are right, give --trust-file, or draft the source again",
+                    in_quotes(column.field), decimals_[*field].most, column.decimals));
+  }
 }
 
 void RecordMaker::check_decimal_mark(char separator) const {

@@ -8,6 +8,12 @@
 
 namespace kestrel::importer {
 
+/// Fewer numbers may all be round by chance.
+inline constexpr std::size_t kNumbersThatShowDecimals = 20;
+
+/// For each field, whether the schema's valuation takes it for a price.
+std::vector<bool> price_flags(const Schema& schema);
+
 /// Each call throws InputError, which says how the row differs from the source.
 class RecordMaker {
  public:
@@ -28,6 +34,8 @@ class RecordMaker {
 
   /// After the last row. Refuses a number such as 1.234 unless something shows what its mark means.
   void check_decimal_mark(char separator) const;
+  /// Refuses a column of many numbers, none of which has its declared decimals.
+  void check_decimals() const;
   /// Refuses rows that are wider than their header, unless there are enough to show that as a habit.
   void check_against_header(std::size_t header_width) const;
   /// For a file that ends within its last row. Refuses a last cell that is shorter than all above it.
@@ -36,6 +44,11 @@ class RecordMaker {
   void check_quotes() const;
 
  private:
+  struct Decimals {
+    std::size_t numbers = 0;  ///< Other than zero.
+    std::size_t most = 0;
+  };
+
   void watch_line_breaks(const csv::TableRow& row);
   [[nodiscard]] bool spans_rows(const csv::TableRow& row, std::size_t column) const;
   [[nodiscard]] bool is_record(const csv::TableRow& row) const;
@@ -54,6 +67,7 @@ class RecordMaker {
   std::optional<std::size_t> delete_column_;
   bool is_delete_ = false;
   Row values_;
+  std::vector<Decimals> decimals_;  ///< By field.
 
   std::optional<std::size_t> width_;  ///< The first row's.
   std::optional<std::uint64_t> swallowing_line_;

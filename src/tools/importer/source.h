@@ -32,6 +32,7 @@ struct SourceColumn {
   std::vector<std::string> date_formats;  ///< See TimeSpelling.
   /// Only in a correction: cells that stand for no value in some sources of the field, and not in others.
   std::vector<std::string> doubted_marks;
+  std::size_t decimals = 0;  ///< Among many numbers, some are written with this many.
 
   bool operator==(const SourceColumn&) const = default;
 };

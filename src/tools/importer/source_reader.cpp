@@ -7,6 +7,7 @@
 
 #include "base/csv/column_name.h"
 #include "base/record/text.h"
+#include "tools/importer/exports.h"
 #include "tools/importer/problem_list.h"
 #include "tools/importer/record_maker.h"
 #include "tools/importer/row_lots.h"
@@ -129,6 +130,7 @@ std::vector<std::uint64_t> read_rows(const InputFile& file, Source source, const
   table.finish();
   if (!options.decimal_mark) maker.check_decimal_mark(table.separator());
   if (!options.trusted) maker.check_quotes();
+  if (!options.trusted) maker.check_decimals();
   if (!options.trusted) maker.check_against_header(table.header_width());
   if (!options.trusted && table.ends_within_row()) maker.check_last_cell();
   read.fields = maker.fields();
@@ -168,13 +170,15 @@ Source source_of_header(const csv::TableRow& header, const Schema& schema, const
     if (field > kKeyField) column.field = schema.fields[*field].name;
   }
   while (!source.columns.empty() && source.columns.back().header.empty()) source.columns.pop_back();
+  if (source.key.columns.empty() && has_exports_key(source))
+    source.key.columns = {source.columns.front().header};
   if (source.key.columns.size() > 1) throw InputError("its header has the key twice");
   if (!options.key_columns.empty()) source.key.columns = options.key_columns;
   const auto lists = [&](const std::vector<std::string>& names, std::size_t at) {
     return std::ranges::any_of(names,
                                [&](const std::string& name) { return source.find_column(name) == at; });
   };
-  for (std::size_t at = 0; at < source.columns.size(); ++at) {
+  for (std::size_t at = 0; at < source.columns.size() - (ends_like_export(source) ? 1 : 0); ++at) {
     if (source.columns[at].field.empty() && !lists(source.key.columns, at) &&
         !lists(options.ignored_columns, at)) {
       throw InputError(fmt::format("line {} has {} in column {}, which is not the name of a field",

@@ -6,7 +6,6 @@
 #include <fstream>
 
 #include "base/os/scratch_folder.h"
-#include "expected_failure.h"
 
 namespace kestrel::importer {
 namespace {
@@ -255,7 +254,14 @@ TEST_F(SourceReader, TellsAnAddressFromSwallowedRows) {
 TEST_F(SourceReader, TakesAnAddressOfThreeLines) {
   source.columns[2] = {.header = "Name", .field = "name", .line_breaks = true};
   const std::string records = read(head + "A,1,\"1 Elm St\nSuite 4, Floor 2, Tower B\nSalem, OR, 97301\"\n");
-  expect_failure("stray quote", [&] { EXPECT_THAT(records, testing::StartsWith("A 1.000")); });
+  EXPECT_THAT(records, testing::StartsWith("A 1.000"));
+}
+
+TEST_F(SourceReader, TakesAnExportForACorrectionUnlessItLacksARecord) {
+  EXPECT_EQ(correct("id,lot,present\na,5,1\n"), "a 5");
+  EXPECT_EQ(correct("key,lot,present\na,5,1\n"), "a 5");
+  for (const std::string status : {"0", "not_heard", "not_entitled"})
+    EXPECT_THAT(correct("key,lot,present\na,," + status + "\n"), HasSubstr("it is no record"));
 }
 
 TEST_F(SourceReader, TakesNoCodeForANumberAndNoShortDateForACount) {

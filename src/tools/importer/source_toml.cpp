@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/config/settings_table.h"
+#include "base/record/limits.h"
 #include "base/record/text.h"
 #include "tools/importer/source.h"
 
@@ -36,7 +37,7 @@ std::size_t choice_of(const SettingsTable& table, std::string_view key, const Wo
 
 SourceColumn parse_column(const SettingsTable& table) {
   table.allow_only({"header", "field", "steady", "sign", "exponents", "line_breaks", "leading_zeros",
-                    "no_value", "date_formats"});
+                    "no_value", "date_formats", "decimals"});
   return {.header = table.text("header"),
           .field = table.text("field", ""),
           .steady = table.flag("steady", false),
@@ -45,7 +46,8 @@ SourceColumn parse_column(const SettingsTable& table) {
           .line_breaks = table.flag("line_breaks", false),
           .leading_zeros = table.flag("leading_zeros", false),
           .no_value = table.texts("no_value"),
-          .date_formats = table.texts("date_formats")};
+          .date_formats = table.texts("date_formats"),
+          .decimals = static_cast<std::size_t>(table.integer("decimals", 0, kMaxScale, 0))};
 }
 
 void parse_terms(const SettingsTable& table, Source& source) {
@@ -129,6 +131,7 @@ std::string column_to_toml(const SourceColumn& column) {
   out.flag("leading_zeros", column.leading_zeros);
   out.text("no_value", column.no_value);
   out.text("date_formats", column.date_formats);
+  if (column.decimals > 0) out.always("decimals", column.decimals);
   return out.in_braces();
 }
 

@@ -34,6 +34,14 @@ importer::Source FeedView::source(loads::SourceNumber number) const {
   return source;
 }
 
+std::optional<importer::Source> FeedView::readable_source(loads::SourceNumber number) const {
+  try {
+    return source(number);
+  } catch (const InputError&) {
+    return std::nullopt;
+  }
+}
+
 std::vector<FeedView::Counts> FeedView::counts() const {
   std::vector<Counts> counts(state.sources.size());
   state.ledger.for_each([&](std::span<const SeriesId> stored) {

@@ -38,6 +38,8 @@ struct FeedView {
   [[nodiscard]] bool is_exported(std::string_view key) const;
   /// Throws InputError if its text cannot be read.
   [[nodiscard]] importer::Source source(loads::SourceNumber number) const;
+  /// None if it cannot, since the servers store any text.
+  [[nodiscard]] std::optional<importer::Source> readable_source(loads::SourceNumber number) const;
 
   struct Counts {
     std::size_t listed = 0;

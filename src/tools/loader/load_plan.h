@@ -22,6 +22,7 @@ enum class Objection : std::uint8_t {
   kOtherUnit,
   kRounded,
   kRespelledKey,
+  kRemark,
   kForeignMark,  ///< The field for marks has a value that the feed did not put there.
   kNotMarked,    ///< A key to purge is not one that the source has marked.
 };

@@ -8,10 +8,12 @@
 #include "base/record/drop_mark.h"
 #include "base/record/text.h"
 #include "tools/loader/absences.h"
+#include "tools/loader/common_factors.h"
 #include "tools/loader/magnitudes.h"
+#include "tools/loader/new_keys.h"
 #include "tools/loader/old_series.h"
-#include "tools/loader/respelled_keys.h"
 #include "tools/loader/steadiness.h"
+#include "tools/loader/twin_columns.h"
 
 namespace kestrel::loader {
 namespace {
@@ -71,6 +73,9 @@ class WritePlanner {
     const bool is_part = file_.lists() && !rules.replace && file_.source.has_header;
     steadiness_.check(is_part ? feed_.counts()[file_.number.value()].listed : 0);
     magnitudes_.check();
+    twins_.check();
+    factors_.check();
+    check_no_remarks(file_.content, new_keys_);
     for (const std::size_t index : new_keys_)
       check_not_respelled(keys[index], keys, file_.number.value(), feed_);
   }
@@ -84,6 +89,7 @@ class WritePlanner {
         !(file_.exported_mark && has_value(file_.content.records.row(index)[*file_.exported_mark]));
     if (!live && !is_listed) return summary.unknown.add(key);
     if (!live) new_keys_.push_back(index);
+    if (live) twins_.add(index, *live);
     const std::uint32_t air_bytes = air_bytes_of(index, live);
     const bool may_list = is_listed && feed_.may_roll(key);
     const std::optional<loads::Membership> member =
@@ -115,6 +121,7 @@ class WritePlanner {
       const FieldIndex field = file_.content.fields[at];
       const Value& before = live ? (*live)[at] : none;
       magnitudes_.add(index, field, before, row[field]);
+      factors_.add(index, field, before, row[field]);
       steadiness_.add(index, field, before, row[field]);
       if (before != row[field]) air_bytes += air_bytes_for(before, row[field]);
     }
@@ -127,6 +134,8 @@ class WritePlanner {
   std::vector<std::size_t> new_keys_;  ///< By their places in the file.
   std::vector<std::string_view> first_keys_;
   Magnitudes magnitudes_{feed_.schema, file_.content};
+  CommonFactors factors_{feed_.schema, file_.content};
+  TwinColumns twins_{feed_.schema, file_.source, file_.content};
   Steadiness steadiness_{feed_.schema, file_.source, file_.content};
 };
 

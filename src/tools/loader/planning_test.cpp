@@ -123,18 +123,20 @@ TEST(Steadiness, LetsAFifthOfTheSourcesKeysChange) {
   EXPECT_EQ(feed.roll(file(10, 3)).changed.count, 2);
 }
 
-std::string closes_times(double factor) {
-  return "Symbol,Close\n" +
-         numbered_rows(20, [=](int row) { return fmt::format("{:.0f}", (12345 + 1000 * row) * factor); });
+/// The odd rows move by `apart` more.
+std::string closes_times(double factor, double apart = 1) {
+  return "Symbol,Close\n" + numbered_rows(20, [=](int row) {
+           return fmt::format("{:.0f}", (12345 + 1000 * row) * factor * (row % 2 == 0 ? 1 : apart));
+         });
 }
 
 TEST(Magnitudes, RefuseAColumnInAnotherUnitButNoMarketsMove) {
   TestFeed feed;
   feed.declare(closes_source("main"));
   feed.roll(closes_times(1));
-  for (const double factor : {0.001, 0.01, 10.0, 100.0})
+  for (const double factor : {0.001, 0.01, 0.3, 10.0, 100.0})
     EXPECT_EQ(objection_to([&] { feed.roll(closes_times(factor)); }), Objection::kOtherUnit);
-  EXPECT_EQ(feed.roll(closes_times(0.3)).changed.count, 20);
+  EXPECT_EQ(feed.roll(closes_times(0.3, 1.5)).changed.count, 20);
   EXPECT_EQ(feed.load(closes_times(30), "", {.trusted = true}).changed.count, 20);
 }
 

@@ -21,16 +21,22 @@ struct ResavedFiles : testing::Test {
     return text;
   }
 
+  /// Each price also moves by up to 3% of its own.
+  static std::string next_day(double factor) {
+    return thirty_closes(
+        [=](int close) { return static_cast<int>(close * factor * (97 + close % 7) / 100); });
+  }
+
   TestFeed feed;
 };
 
 TEST_F(ResavedFiles, ARespelledKeyIsNoSecondRecord) {
-  feed.roll(closes_of("00700 0005.HK ABC"));
-  for (const char* key : {"700", "5.HK", "abc", "000700"})
+  feed.roll(closes_of("00700 0005.HK ABC BRK.B"));
+  for (const char* key : {"700", "5.HK", "abc", "000700", "BRK-B", "BRK/B"})
     EXPECT_EQ(objection_to([&] { feed.load(closes_of(key)); }), Objection::kRespelledKey) << key;
   feed.load(closes_of("00700 700"));
   feed.load(closes_of("abc"), "", {.trusted = true});
-  EXPECT_EQ(feed.listing(), "0005.HK 00700 700 ABC abc");
+  EXPECT_EQ(feed.listing(), "0005.HK 00700 700 ABC BRK.B abc");
 }
 
 TEST_F(ResavedFiles, TheFeedsOwnNumbersAreNotReplacedByTheirRoundings) {
@@ -42,9 +48,55 @@ TEST_F(ResavedFiles, TheFeedsOwnNumbersAreNotReplacedByTheirRoundings) {
 
 TEST_F(ResavedFiles, PricesInAnotherCurrencyAreRefused) {
   feed.roll(thirty_closes(std::identity()));
-  const auto objection =
-      objection_to([&] { feed.load(thirty_closes([](int close) { return close * 25; })); });
+  for (const double factor : {25.0, -1.0, 0.92, 1.27, 2.0, 1 / 7.8}) {
+    const std::string file = thirty_closes([&](int close) { return static_cast<int>(close * factor); });
+    EXPECT_EQ(objection_to([&] { feed.load(file); }), Objection::kOtherUnit) << factor;
+  }
+  EXPECT_EQ(objection_to([&] { feed.load(next_day(25)); }), Objection::kOtherUnit);
+}
+
+TEST_F(ResavedFiles, AMarketMayCrash) {
+  feed.roll(thirty_closes(std::identity()));
+  EXPECT_EQ(feed.load(next_day(0.78)).changed.count, 30);
+}
+
+TEST_F(ResavedFiles, AnotherDaysPricesInANearCurrencyAreRefused) {
+  feed.roll(thirty_closes(std::identity()));
+  const auto objection = objection_to([&] { feed.load(next_day(0.92)); });
   expect_failure("they are loaded", [&] { EXPECT_TRUE(objection) << "they are loaded"; });
+}
+
+TEST_F(ResavedFiles, ARemarkIsNoNewRecord) {
+  for (const std::string remark : {"TOTAL", "END-OF-FILE", "Count:", "N/A", "---"})
+    EXPECT_EQ(objection_to([&] { feed.load(closes_of("A " + remark)); }), Objection::kRemark) << remark;
+  feed.load(closes_of("TOTAL"), "", {.trusted = true});
+  EXPECT_EQ(feed.load(closes_of("TOTAL ENDP", 2)).changed.count, 1);
+}
+
+struct Twins : testing::Test {
+  Twins() {
+    feed.declare(R"(name = "main"
+        key = { columns = ["Symbol"] }
+        columns = [{ header = "Symbol" }, { header = "Px", field = "bid" }, { header = "Px", field = "close" }])");
+    load("A,10,11\nB,20,21\nC,30,31\nD,40,41\nE,50,51\nF,60,61\n");
+  }
+
+  std::optional<Objection> load(const std::string& rows) {
+    return objection_to([&] { feed.load("Symbol,Px,Px\n" + rows); });
+  }
+
+  TestFeed feed;
+};
+
+TEST_F(Twins, AreRefusedOnceTheyHaveChangedPlaces) {
+  EXPECT_EQ(load("A,11,10\nB,21,20\n"), Objection::kUnsteady);
+  EXPECT_EQ(load("A,13,12\nB,19,18\nC,33,32\nD,43,42\nE,49,48\nF,63,62\n"), Objection::kUnsteady);
+  EXPECT_EQ(load("A,13,12\nB,18,19\nC,32,33\nD,42,43\nE,48,49\nF,62,63\n"), std::nullopt);
+}
+
+TEST_F(Twins, AreBothEmptyInARemarkAtTheEnd) {
+  EXPECT_EQ(load("A,10,11\nB,20,21\nC,30,31\nPROVISIONAL,,\n"), Objection::kRemark);
+  EXPECT_EQ(load("A,10,11\nAA,,\nB,20,21\nC,30,31\n"), std::nullopt);
 }
 
 }  // namespace

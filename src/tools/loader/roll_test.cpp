@@ -198,6 +198,28 @@ TEST_F(Roll, ATickNeitherClearsAMarkNorRevivesARetiredKeyWithoutOne) {
   EXPECT_EQ(feed.listing(), "A B C NEW");
 }
 
+TEST(RetiredKeys, ComeBackMarkedHoweverManyFollowThem) {
+  constexpr std::size_t kMost = 8192;
+  const auto retired_on = [](int day) {
+    return Listers{loads::Membership{0, loads::Day(std::chrono::days(day))}.id()};
+  };
+  loads::LedgerChange later{retired_on(2)};
+  for (std::size_t key = 0; key < 4 * kMost; ++key)
+    later.key_hashes.push_back(loads::key_hash(std::to_string(key)));
+  loads::LoadState state;
+  state.apply({.ledger = {.retired = {{retired_on(1), {loads::key_hash("GONE")}}, later}}}, kMost);
+  ASSERT_TRUE(state.retired.listers_of(loads::key_hash("GONE")).empty());
+
+  TestFeed feed(with_drop_mark(TestFeed::old_schema()), state);
+  feed.declare(closes_source("main", "grace_days = 0"));
+  feed.restart();
+  feed.commit({{"HSET", "GONE", "bid", "1"}, {"HSET", "NEW", "bid", "1"}});
+  feed.roll(closes_of("A"));
+  EXPECT_EQ(feed.listing(), "A GONE* NEW");
+  feed.roll(closes_of("A GONE"));
+  EXPECT_EQ(feed.listing(), "A GONE NEW");
+}
+
 TEST_F(Roll, APublisherThatReplacesAMarkedRecordKeepsItsMark) {
   roll("A");
   feed.commit({{"DEL", "B"}, {"HSET", "B", "bid", "1"}, {"DEL", "C"}});
@@ -304,7 +326,7 @@ TEST_F(Roll, IsRefusedIfItsSourceTakesALiveKeyForATitle) {
 }
 
 TEST_F(Roll, IsRefusedIfItsSourceTakesALiveRecordForAFooter) {
-  roll("A B C TOTAL");
+  feed.load(closes_of("TOTAL"), "main", {.trusted = true});
   feed.declare(closes_source("main", "below = ['TOTAL, <number>']"));
   EXPECT_EQ(objection_to([&] { roll("A B C TOTAL"); }), Objection::kKeyBetween);
 }
@@ -411,8 +433,9 @@ TEST_F(Roll, LimitAKeyThatIsWronglyAbsentForItsWholeGraceIsDeleted) {
 
 TEST_F(Roll, LimitAnOverwrittenKeyThatFitsThePatternIsListedAndTheRealOneMarked) {
   EXPECT_THROW(feed.roll(closes_of("A B #N/A")), InputError);
-  roll("A B TRUE");
-  EXPECT_EQ(feed.listing(), "A B C* TRUE");
+  EXPECT_EQ(objection_to([&] { roll("A B TRUE"); }), Objection::kRemark);
+  roll("A B ASDF");
+  EXPECT_EQ(feed.listing(), "A ASDF B C*");
 }
 
 }  // namespace

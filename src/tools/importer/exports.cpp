@@ -1,0 +1,28 @@
+#include "tools/importer/exports.h"
+
+#include <algorithm>
+
+#include "base/record/text.h"
+
+namespace kestrel::importer {
+
+bool ends_like_export(const Source& source) {
+  return source.columns.size() > 1 && source.columns.back().field.empty() &&
+         source.columns.back().header == "present";
+}
+
+bool has_exports_key(const Source& source) {
+  return ends_like_export(source) && source.columns.front().header == "key" &&
+         source.columns.front().field.empty();
+}
+
+void check_not_missing_from_export(const Source& source, const csv::TableRow& row) {
+  if (!ends_like_export(source)) return;
+  const std::size_t last = source.columns.size() - 1;
+  const std::string_view status = csv::trimmed(row.cells[last]);
+  if ((status == "0" || status.starts_with("not_")) &&
+      std::ranges::none_of(std::span(row.cells).subspan(1, last - 1), csv::is_filled))
+    throw InputError("it is no record, since its column 'present' has " + in_quotes(status));
+}
+
+}  // namespace kestrel::importer

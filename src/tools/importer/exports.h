@@ -1,0 +1,16 @@
+// What sets the output of `kestrel read --csv` apart from other files of records.
+#pragma once
+
+#include "base/csv/row_reader.h"
+#include "tools/importer/source.h"
+
+namespace kestrel::importer {
+
+/// Whether the last column fills no field, and is named as the one that says if the feed had each key.
+bool ends_like_export(const Source& source);
+/// Whether it also starts with the name that the key has in an export of some fields.
+bool has_exports_key(const Source& source);
+/// Throws InputError for the row of a key whose record the terminal did not have.
+void check_not_missing_from_export(const Source& source, const csv::TableRow& row);
+
+}  // namespace kestrel::importer

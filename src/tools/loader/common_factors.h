@@ -1,0 +1,37 @@
+// Finds prices that have all been multiplied by one factor, as by a change of currency.
+#pragma once
+
+#include <map>
+
+#include "tools/importer/source_reader.h"
+
+namespace kestrel::loader {
+
+class CommonFactors {
+ public:
+  /// Both must outlive it. It watches the prices of the schema's valuation, or every number if there are
+  /// none.
+  CommonFactors(const Schema& schema, const importer::FileRecords& file);
+
+  /// For the file's record of that index.
+  void add(std::size_t index, FieldIndex field, const Value& live, const Value& given);
+  /// Throws LoadRefused if nearly all of a column has moved further, or more evenly, than a market does.
+  void check();
+
+ private:
+  struct Change {
+    std::size_t index = 0;
+    std::int64_t live = 0;
+    std::int64_t given = 0;
+
+    [[nodiscard]] double factor() const { return static_cast<double>(given) / static_cast<double>(live); }
+  };
+
+  [[nodiscard]] static bool is_common(std::span<const Change> changes, const Change& median);
+
+  const Schema& schema_;
+  const importer::FileRecords& file_;
+  std::map<FieldIndex, std::vector<Change>> columns_;
+};
+
+}  // namespace kestrel::loader

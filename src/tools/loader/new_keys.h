@@ -1,0 +1,17 @@
+// Refuses a key that the feed lacks, if it seems to be no new instrument. Each function throws LoadRefused.
+#pragma once
+
+#include "tools/importer/source_reader.h"
+#include "tools/loader/feed_view.h"
+
+namespace kestrel::loader {
+
+/// The source must list no other spelling of the key that the file lacks. `in_file` is in order.
+void check_not_respelled(std::string_view key, std::span<const std::string_view> in_file,
+                         loads::SourceNumber source, const FeedView& feed);
+
+/// None of the file's records with these indexes may read as a remark: by its key, or by being the only one
+/// with no values, at the end of the file.
+void check_no_remarks(const importer::FileRecords& file, std::span<const std::size_t> new_keys);
+
+}  // namespace kestrel::loader
