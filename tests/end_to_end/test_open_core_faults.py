@@ -47,6 +47,12 @@ def write(server, key, volume):
     wait_until(lambda: acknowledges(server.redis(), key, volume), f"a write to {server.name}")
 
 
+def lose_log_to_full_disk(server, folder):
+    subprocess.run(["dd", "if=/dev/zero", f"of={folder}/filler", "bs=1M"], capture_output=True, check=False)
+    os.kill(etcd_of(server), signal.SIGKILL)
+    wait_until(lambda: "free some space" in str(server.status()), "the full disk to be named")
+
+
 def sell(feed, folder, numbers, days):
     last_day = datetime.date.today() + datetime.timedelta(days=days)
     (folder / "seats.csv").write_text(
@@ -157,9 +163,7 @@ def test_a_full_disk_does_not_keep_a_returned_site_off(make_feed, small_disk):  
     for volume in range(20):
         write(full, "K0001", volume)
         time.sleep(0.1)
-    subprocess.run(["dd", "if=/dev/zero", f"of={outside}/filler", "bs=1M"], capture_output=True, check=False)
-    os.kill(etcd_of(full), signal.SIGKILL)
-    wait_until(lambda: "free some space" in str(full.status()), "the full disk to be named")
+    lose_log_to_full_disk(full, outside)
     far.start()
     write(far, "K0001", 1)
     wait_until(lambda: near.status().get("only_site_left") is False, "the site's return")
@@ -167,3 +171,33 @@ def test_a_full_disk_does_not_keep_a_returned_site_off(make_feed, small_disk):  
     far.kill()
     if any(acknowledges(near.redis(), "K0001", 2) for _ in range(5)):
         pytest.fail("one site acknowledged a write after the other had crashed")
+
+
+@known_fault("a server that applies no versions judges a witness by a feed clock that has since gone back")
+def test_a_full_disk_does_not_overrule_a_witness_that_reads(make_feed, small_disk, tmp_path):  # noqa: F811
+    _, outside, enter = small_disk
+    feed, offset = make_feed(servers=3, start=False), tmp_path / "offset"
+    near, _, full = feed.servers
+    move_data(full, small_disk)
+    offset.write_text("+15\n")
+    with Daemon(feed, tmp_path / "witness") as witness:
+        section = f'\n[[witnesses]]\nname = "desk"\naddress = "127.0.0.1:{witness.port}"\n'
+        for server in feed.servers:
+            server.config.write_text(server.config.read_text() + section)
+            server.start(*(enter if server is full else ()), *with_wall_clock(offset))
+        wait_until(lambda: full.status().get("version", 0) > 50, "versions under the fast clocks")
+        lose_log_to_full_disk(full, outside)
+        offset.write_text("+0\n")
+
+        def time_is_right():
+            status = witness.call("/v1/status")[1]
+            has_caught_up = status["state"] == "live" and int(status["time_ns"]) < time.time_ns()
+            return has_caught_up and "in doubt" not in str(near.status()["problems"])
+
+        wait_until(time_is_right, "the feed clock to go back")
+        for _ in range(20):
+            if acknowledges(near.redis(), "K0001", 1):
+                return
+            time.sleep(0.2)
+        assert "a witness ignores the air" in str(near.status()["problems"])
+        pytest.fail("publishing is refused for a witness that reads")
