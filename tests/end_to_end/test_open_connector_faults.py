@@ -238,3 +238,57 @@ def test_a_signals_handler_may_call_a_publisher(feed):
     with python(SIGNALLED_PUBLISHER, address(feed)) as program:
         assert program.stdout.readline() == "connected\n"
         fail_unless_it_ends(program)
+
+
+@known_fault("a portfolio keeps a watch that was refused, and that stays refused")
+def test_a_portfolio_is_valued_once_a_full_cache_has_room_again(make_feed):
+    keys = [f"K{number:05}" for number in range(20_000)]
+    records = "symbol,last,currency\n" + "".join(f"{key},1,USD\n" for key in keys)
+    feed = make_feed("--cache-bytes", 2_000_000, "--trust-file", records=records)
+    with kestrel.Terminal(feed.terminal_config) as terminal:
+        portfolios = []
+
+        def refused_one():
+            for portfolio in portfolios:
+                try:
+                    portfolio.value()
+                except kestrel.Refused:
+                    return portfolio
+
+        for first in range(0, len(keys), 1000):
+            holdings = "".join(f"{key},1\n" for key in keys[first : first + 1000])
+            portfolios.append(terminal.portfolio("symbol,quantity\n" + holdings))
+        portfolios[:] = [wait_until(refused_one)]
+        time.sleep(3)
+        assert terminal.portfolio("symbol,quantity\n" + holdings).value().totals == {"USD": 1000}
+        if refused_one():
+            pytest.fail("it is still refused")
+
+
+STUCK_READER = """
+import kestrel, signal, sys, time
+def stick(progress):
+    if progress.cause == "awaiting_mark":
+        print("stuck")
+        signal.pause()
+terminal = kestrel.Terminal(sys.argv[1])
+terminal.read(["LONG"])
+terminal.pin(time.time_ns() + 10**10).read(["LONG"] * 10_000, ["name"], on_progress=stick)
+"""
+
+
+@known_fault("an answer that nobody takes counts for 5 s against the allowance of all its user's programs")
+def test_a_program_that_is_stuck_on_a_large_answer_holds_up_no_other(make_feed, tmp_path):
+    feed = make_feed()
+    feed.redis().hset("LONG", "name", "x" * 8000)
+    with Daemon(feed, tmp_path / "daemon"), kestrel.Terminal(feed.terminal_config) as terminal:
+        with python(STUCK_READER, feed.terminal_config) as program:
+            assert program.stdout.readline() == "stuck\n"
+            end = time.monotonic() + 60
+            while time.monotonic() < end:
+                try:
+                    terminal.read(["LONG"] * 10, ["name"], timeout=1)
+                except kestrel.Unavailable as error:
+                    if "too many large calls" in str(error):
+                        pytest.fail(str(error))
+                time.sleep(0.1)
