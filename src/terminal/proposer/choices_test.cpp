@@ -347,6 +347,12 @@ TEST(Evidence, ABondOfAnyFaceIsAskedAbout) {
   EXPECT_EQ(desk.value("ISIN,Quantity,Value / DE0007000001,500,50000"), "50000 EUR");
 }
 
+TEST(Evidence, NoTotalIsCompleteBeforeTheNameThatCouldShowABond) {
+  Desk desk{.feed = "price currency name", .names_have_aired = false};
+  EXPECT_EQ(desk.value("BOND29,750"), "unconfirmed 73500 USD");
+  EXPECT_EQ(desk.value("CCC,750"), "75000 USD");
+}
+
 TEST(Evidence, AStatementNeedsItsTotal) {
   const std::string layout = "interactive-brokers-statement";
   const std::string row = "Open Positions,Data,Summary,Stocks,USD,AAA,-,10,1,8,80,10,100,20,";
@@ -381,6 +387,9 @@ TEST(Evidence, TwoCurrenciesBearOutAnUnnamedBase) {
   Desk desk;
   const std::string head = "Symbol,Qty,Price,Value (base) / AAA,10,10,8500 / ";
   EXPECT_EQ(desk.confirm(head + "EEE,10,5,4600", {{"Value (base)", "converted value"}}), "100 USD; 50 EUR");
+  EXPECT_EQ(desk.value(head), "100 USD");
+  EXPECT_EQ(Desk{.feed = "price"}.confirm(head + "BBB,10,20,17000", {{"Value (base)", "converted value"}}),
+            "300");
   EXPECT_THAT(desk.value(head + "EEE,10,5,18400"), StartsWith("partial"));
 }
 

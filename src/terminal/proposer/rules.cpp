@@ -109,8 +109,8 @@ bool may_be_bond(const Holding& holding, const Row& row, const RowReading& use, 
     return true;
   const auto has_coupon = [](std::string_view name) { return name.find('%') != std::string::npos; };
   if (!is_like_bonds_key(key))
-    return face >= kLeastFace &&
-           (has_coupon(holding.name) || (digits_in(key) > 1 && has_coupon(market.name(key))));
+    return face >= kLeastFace && (has_coupon(holding.name) ||
+                                  (digits_in(key) > 1 && key.front() > '9' && has_coupon(market.name(key))));
   // A bond's name has its coupon or its year. Only the feed's name can show that such a key is a share's.
   const auto is_bonds = [](std::string_view name) { return digits_in(name) > 0 || kBondWords.in(name); };
   const std::string_view name = market.name(key);

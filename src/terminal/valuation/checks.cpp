@@ -105,9 +105,13 @@ class Checker {
       if (!use.value || expected == 0) return {};
       return expected < 0 ? std::abs(*use.value / expected) : *use.value / expected;
     }
+    [[nodiscard]] const Column& converted_column() const {
+      return table.columns[table.find(Role::kConvertedValue).value()];
+    }
     [[nodiscard]] bool is_converted() const {
       const std::optional<std::size_t> column = table.find(Role::kConvertedValue);
-      return column && cell(Role::kValue).empty() && table.columns[*column].currency != price_currency();
+      return column && cell(Role::kValue).empty() &&
+             (price_currency().empty() || table.columns[*column].currency != price_currency());
     }
   };
 
@@ -278,7 +282,7 @@ class Checker {
       if (!currency.empty() && !is_currency(currency_code(currency))) return;
       const std::vector<double>& rates = rates_.at(currency);
       const double per_dollar = std::abs(rates[rates.size() / 2]) / rough_rate(currency, "USD");
-      const double confirmed = line.table.columns[line.table.find(Role::kConvertedValue).value()].per_dollar;
+      const double confirmed = line.converted_column().per_dollar;
       if (confirmed > 0 ? is_within(per_dollar / confirmed, kMostFall) : is_within(per_dollar, kMostFall))
         return;
       if (reading_.per_dollar.emplace(table, per_dollar).second)
@@ -305,7 +309,9 @@ class Checker {
     const bool is_rate = may_be_rate(rate, line.price_currency(), target) &&
                          ((rates.size() > 1 &&
                            (!target.empty() || rates_.size() == 1 || !is_currency(line.price_currency()))) ||
-                          is_within(worth, kMostApartAlone) || std::ranges::any_of(rates_, agrees));
+                          is_within(worth, kMostApartAlone) ||
+                          is_within(line.converted_column().per_dollar / worth, kMostApartAlone) ||
+                          std::ranges::any_of(rates_, agrees));
     if (is_rate) misfit /= rate;
     line.use.shows_multiplier = !is_rate || is_within(worth, kMostApart);
   }

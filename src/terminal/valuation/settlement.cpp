@@ -207,7 +207,7 @@ Portfolio settle(const HoldingsFile& file, const Proposer& propose, Market& mark
   };
   const bool is_unchanged = preview->holdings == start.reading->holdings &&
                             (file.choices.answers.empty() || rules(proposal.layout) == rules(start.layout));
-  const bool is_settled = start.basis != Basis::kUnconfirmed && is_unchanged &&
+  const bool is_settled = start.basis != Basis::kUnconfirmed && is_unchanged && !market.awaits_names() &&
                           std::ranges::none_of(proposal.questions, &Question::blocks);
 
   Portfolio portfolio = portfolio_of(file.sheet, is_settled ? *start.reading : *preview);
