@@ -325,6 +325,9 @@ TEST(Checks, NoRateOfExchangeExplainsABondInPercent) {
             "unconfirmed 100 USD");
   EXPECT_EQ(Desk().value("Symbol,Qty,Price,Value / AAA,10,10,100 / JJJ,10,2500,170"),
             "unconfirmed 25000 JPY; 100 USD");
+  EXPECT_EQ(
+      Desk().value("Symbol,Qty,Price,Value (USD) / AAA,10,10,100 / JGB30,5000,98,4900 / JJJ,10,2500,250"),
+      "unconfirmed 100 USD");
 }
 
 TEST(Checks, AFilesCurrencyNeverSuppliesTheFeeds) {
