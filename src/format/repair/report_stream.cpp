@@ -100,6 +100,26 @@ bool ReportStream::lacks(const wire::StreamId& id, wire::StreamOffset from, wire
   return decoder_->first_missing(std::max(buffer().position_of(from), cursor_)) < buffer().position_of(to);
 }
 
+bool ReportStream::has_all_through(Version version) const try {
+  constexpr std::size_t kMostHeadBytes = kLeastRecordBytes + sizeof(Version);
+  if (version <= (kept_.empty() ? taken_ : kept_.back().version)) return true;
+  if (!decoder_) return false;
+  const Position end = decoder_->first_missing(cursor_);
+  // Reports that repair has brought have no start of their own.
+  const auto later = starts_.upper_bound(version);
+  Position at = later == starts_.begin() ? cursor_ : std::max(cursor_, std::prev(later)->second.position);
+  for (Bytes scratch; at + Position{kLeastRecordBytes} <= end;) {
+    const auto size = Reader(buffer().read(at, sizeof(RecordSize), scratch)).fixed<RecordSize>();
+    if (size < kLeastRecordBytes || at + size > end) return false;
+    if (open_record(buffer().read(at, std::min<std::size_t>(size, kMostHeadBytes), scratch)).first >= version)
+      return true;
+    at += size;
+  }
+  return false;
+} catch (const FormatError&) {
+  return false;
+}
+
 std::optional<StreamRecord> ReportStream::waiting(Version version) const {
   const auto start = starts_.find(version);
   if (start == starts_.end()) return std::nullopt;

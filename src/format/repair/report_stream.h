@@ -42,6 +42,8 @@ class ReportStream {
   [[nodiscard]] bool wants_repair() const;
   /// Whether it still waits for any of these bytes.
   [[nodiscard]] bool lacks(const wire::StreamId& id, wire::StreamOffset from, wire::StreamOffset to) const;
+  /// Whether every report that it has yet to give is whole, up to this version.
+  [[nodiscard]] bool has_all_through(Version version) const;
   /// A report that lies whole behind a hole.
   [[nodiscard]] std::optional<StreamRecord> waiting(Version version) const;
   /// About how many more repair packets will bring it up to date. Nothing if they cannot.

@@ -117,6 +117,32 @@ TEST_F(Channels, OneWhoseReportsQueueAtTheSenderIsWaitedFor) {
   EXPECT_EQ(answered_share(both, 5s), 1);
 }
 
+TEST_F(Channels, OneThatIsAheadHasAGapAsSoonAsItMissesAVersion) {
+  clear_skies();
+  carriers[2].delay = 1100ms;
+  run(10s);
+  carriers[1].loss = 1;
+  run(400ms);
+  carriers[1].loss = 0;
+  run(150ms);
+  EXPECT_FALSE(read(across("B"), 0s));
+  EXPECT_EQ(pending.condition, core::Condition::kGap);
+  EXPECT_EQ(status(1).gaps, 1U);
+  EXPECT_TRUE(read(across("AD"), 0s));
+  EXPECT_TRUE(read(across("ABD")));
+}
+
+TEST_F(Channels, OneThatTricklesWithNoQueueAtTheSenderIsSoonLeftBehind) {
+  clear_skies();
+  run(10s);
+  const core::ReadId others = terminal->open(across("AD"));
+  const Instant slowed = now;
+  for (Duration left = 5s; left > 0s; left -= 5ms, run(5ms)) {
+    carriers[1].delay = 9 * (now - slowed);
+    ASSERT_LT(wall() - await(others, 0s).value().time, 1900ms);
+  }
+}
+
 TEST_F(Channels, ATakeoverLosesNoReportThatWaitsForALateChannel) {
   clear_skies();
   carriers[2].delay = 500ms;

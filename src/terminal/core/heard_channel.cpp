@@ -95,7 +95,8 @@ bool HeardChannel::sections_level() const {
 }
 
 bool HeardChannel::is_at(Version version, bool all_groups, Instant now) const {
-  return tuner_.is_unbroken(now) && tuner_.version() == version && (!all_groups || sections_level());
+  if (tuner_.gap(now) > (all_groups ? Gap::kNone : Gap::kOtherSection)) return false;
+  return tuner_.at_report(kFirstSection) && tuner_.version() == version && (!all_groups || sections_level());
 }
 
 }  // namespace kestrel::core

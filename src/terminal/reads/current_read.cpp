@@ -57,6 +57,18 @@ bool CurrentRead::regain_reserve() {
   return true;
 }
 
+bool CurrentRead::shorten(LocalCache& cache) {
+  if (!lower_limit(entries_.size() / 2)) return false;
+  std::vector<Entry*> kept = entries_;
+  kept.resize(query().limit);
+  for (const Entry* entry : kept) cache.tracked().keys().hold(entry->first, choice()->groups);
+  hold(cache, std::move(kept));
+  more_ = true;
+  scanned_at_.reset();
+  rescan(cache);
+  return true;
+}
+
 void CurrentRead::trim_reserve(LocalCache& cache, std::size_t size) {
   if (reserve_.size() <= size) return;
   std::vector<Entry*> reserve(reserve_.begin(), reserve_.begin() + static_cast<std::ptrdiff_t>(size));

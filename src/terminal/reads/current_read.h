@@ -26,6 +26,7 @@ class CurrentRead final : public Read {
   bool give_up_spare(const LocalCache& cache) override;
   bool halve_reserve() override;
   bool regain_reserve() override;
+  bool shorten(LocalCache& cache) override;
 
  private:
   using Entry = TrackedKeys::Entry;

@@ -285,7 +285,13 @@ bool OpenReads::refuse_some(LocalCache& cache, bool watch, std::size_t excess, s
   std::size_t freed = 0;
   for (const auto& [open, size] : std::views::reverse(sizes)) {
     if (size < half_the_mean) continue;
-    refuse_as_crowded(*open, cache);
+    if (!open->read->shorten(cache)) {
+      refuse_as_crowded(*open, cache);
+    } else {
+      if (open->before) std::exchange(open->before, nullptr)->detach(&cache);
+      recount(*open);
+      protect_scans(cache);
+    }
     freed += size;
     if (freed >= std::min(excess, total - allowed)) break;
   }

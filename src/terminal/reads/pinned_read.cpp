@@ -207,7 +207,7 @@ void PinnedRead::rewind(LocalCache& cache) {
 bool PinnedRead::work(LocalCache& cache) {
   if (!refusal().empty() || (complete() && sorted_)) return false;
   if (!has_fields() && !choose_fields(cache)) return false;
-  if (!keys_) keys_.emplace(query(), choice()->groups, version_, limit_);
+  if (!keys_) keys_.emplace(query(), choice()->groups, version_, query().limit);
 
   std::vector<std::size_t> found;
   // A scan's keys lie together, so many more take the same time.
@@ -221,15 +221,18 @@ bool PinnedRead::work(LocalCache& cache) {
   for (const Section section : kSections) {
     if (unfetched_[section].empty() || cache.ring(section).head() < version_ || fetch(cache, section))
       continue;
-    if (!query().piece) return false;
-    limit_ = keys_->places().size() / 4;
-    detach(&cache);
-    return true;
+    return shorten(cache);
   }
   if (!late_.empty()) rewind(cache);
   if (complete() && !std::exchange(sorted_, true) && !std::ranges::is_sorted(items_, {}, order_of))
     std::ranges::sort(items_, {}, order_of);
   return more;
+}
+
+bool PinnedRead::shorten(LocalCache& cache) {
+  if (!keys_ || !lower_limit((keys_->done() ? keys_->places().size() : query().limit) / 4)) return false;
+  detach(&cache);
+  return true;
 }
 
 std::optional<Version> PinnedRead::awaited() const {

@@ -15,6 +15,7 @@ class PinnedRead final : public Read {
 
   bool work(LocalCache& cache) override;
   void detach(LocalCache* cache) override;
+  bool shorten(LocalCache& cache) override;
   [[nodiscard]] bool in_hand(LocalCache& /*cache*/) override { return complete(); }
   [[nodiscard]] std::optional<KeyCount> key_count() const override {
     if (!keys_ || !keys_->done()) return std::nullopt;
@@ -61,7 +62,6 @@ class PinnedRead final : public Read {
   std::size_t most_bytes_;
   std::size_t copied_bytes_ = 0;
   std::size_t text_bytes_ = 0;  ///< A part of those.
-  std::size_t limit_ = query().limit;
   std::optional<PinnedKeys> keys_;
   BySection<std::vector<RecordId>> unfetched_;  ///< While a gap is repaired, the other section may lag.
   std::vector<ItemCopy> items_;  ///< True at the version. They are put in order once all are here.

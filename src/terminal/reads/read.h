@@ -62,6 +62,8 @@ class Read {
   virtual bool halve_reserve() { return false; }
   /// Has the next work() undo both. Returns whether there is anything to undo.
   virtual bool regain_reserve() { return false; }
+  /// Has a piece of a scan go on with fewer keys. Returns whether it could.
+  virtual bool shorten(LocalCache& /*cache*/) { return false; }
   /// Whether it has all its records.
   [[nodiscard]] virtual bool in_hand(LocalCache& cache) = 0;
   /// Whether it has come to be in hand since the last call.
@@ -104,6 +106,12 @@ class Read {
   }
   /// Whether it has chosen them, and the schema had them all.
   [[nodiscard]] bool has_fields() const { return choice_ && choice_->refusal.empty(); }
+  /// Returns false, and does nothing, unless it is a piece of a scan and would still have a key.
+  bool lower_limit(std::size_t limit) {
+    if (!query_.piece || limit == 0) return false;
+    query_.limit = limit;
+    return true;
+  }
   void forget_fields() { choice_.reset(); }
   void set_scan_needs(ScanNeeds needs) { scan_needs_ = std::move(needs); }
   /// A few milliseconds, so that a large read does not keep the receiver or a watch waiting.

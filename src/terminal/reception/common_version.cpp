@@ -23,7 +23,9 @@ bool CommonVersion::sets_pace(const Tuner& tuner, Instant now) {
   const auto allowed = [&](Duration most) {
     return pace_setters_.has(tuner.channel()) ? most : most / 5 * 4;
   };
-  const bool sets = tuner.is_unbroken(now) && lag(tuner.version(), now) <= allowed(kMostLag) &&
+  const Duration most_lag =
+      std::min(allowed(kMostLag), allowed(kMostSkew + std::max(tuner.backlog(), Duration())));
+  const bool sets = tuner.is_unbroken(now) && lag(tuner.version(), now) <= most_lag &&
                     tuner.transit() - allowed(kMostSkew) <= quickest_transit_;
   sets ? pace_setters_.add(tuner.channel()) : pace_setters_.remove(tuner.channel());
   return sets;

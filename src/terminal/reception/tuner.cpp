@@ -390,9 +390,14 @@ bool is_silent(const wire::BeaconFrame& beacon, const repair::ReportReceiver& re
 
 bool Tuner::silent(Instant now) const { return begun_[kFirstSection] && is_silent(beacon_, reports_, now); }
 
+bool Tuner::is_behind(Section section) const {
+  return begun_[section] && (!at_report_[section] || cache_->ring(section).head() < due());
+}
+
 Gap Tuner::gap(Instant now) const {
   const auto behind = [&](Section section) {
-    return begun_[section] && (!at_report_[section] || cache_->ring(section).head() < due());
+    return is_behind(section) ||
+           (held_ && begun_[section] && !reports_.stream(section).has_all_through(latest_sent()));
   };
   if (silent(now) || behind(kFirstSection)) return Gap::kBoth;
   return behind(kOtherSection) ? Gap::kOtherSection : Gap::kNone;

@@ -82,6 +82,10 @@ class Tuner {
   [[nodiscard]] Version latest_sent() const { return reports_.latest_sent(); }
   /// How long its last beacon took, less a constant that all channels share. Beacons pass queued reports.
   [[nodiscard]] Duration transit() const { return transit_; }
+  /// By how much the commits that its last beacon knew of are later than its own version.
+  [[nodiscard]] Duration backlog() const {
+    return cache_ ? beacon_.latest - cache_->head().reading() : Duration();
+  }
   /// The version of the next whole report, if only the ceiling holds it back.
   [[nodiscard]] std::optional<Version> held() const { return held_; }
   /// The version that it would be at if it had lost nothing.
@@ -98,10 +102,11 @@ class Tuner {
   [[nodiscard]] std::size_t held_bytes() const;
 
   [[nodiscard]] bool silent(Instant now) const;
+  /// A version that it has missed counts even while that lies past the ceiling.
   [[nodiscard]] Gap gap(Instant now) const;
-  /// Whether its keys and first group are at a report, with no gap.
+  /// Whether its keys and first group are at a report, and have missed none that the ceiling would let in.
   [[nodiscard]] bool is_unbroken(Instant now) const {
-    return at_report(kFirstSection) && gap(now) != Gap::kBoth;
+    return at_report(kFirstSection) && !silent(now) && !is_behind(kFirstSection);
   }
   /// About how long repair needs: for keys and the first group, or for all groups. Nothing if it cannot.
   [[nodiscard]] std::optional<Duration> repair_time(bool all_groups) const;
@@ -118,6 +123,7 @@ class Tuner {
   [[nodiscard]] GapRecord::Place place(Instant now) const {
     return {channel_, now, cache_ ? cache_->head().version : 0};
   }
+  [[nodiscard]] bool is_behind(Section section) const;
   void take_block(const wire::Block& block);
   void take_row(const wire::RowPacket& packet, Instant arrival);
   void take_frame(const wire::Frame& frame, const wire::Block& block);
