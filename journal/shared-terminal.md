@@ -117,8 +117,8 @@ descriptor or board behind, and the slowest of 100 newly opened terminals answer
 
 ## What is left
 
-- A command whose state folder a daemon holds still asks it over HTTP, as `--daemon` does. So its `--watch` ends with the daemon. That client could go once `--daemon` does.
-- A program that began before any daemon had served its folder does not give way. Nor does a paused one. The daemon gives up after 10 s.
+- A command whose state folder a daemon holds still asks it over HTTP, as `--daemon` does. That client could go once `--daemon` does.
+- A paused program [does not give way](bugs/program-keeps-the-daemon-out.md). The daemon gives up after 10 s.
 - One key over the socket takes five to ten times as long as Redis. The same read took 400 µs inside a program in 0.4.0.
 - A token's counts start again with the daemon.
 - The CSV was not opened in Excel, and the service's file was not run under systemd.

@@ -102,7 +102,7 @@ py::object made_by(auto function, Arguments... arguments) {
 
 template <class... Arguments>
 py::object call(py::handle function, Arguments&&... arguments) {
-  const auto object_of = []<class Argument>(Argument&& argument) -> py::object {
+  [[maybe_unused]] const auto object_of = []<class Argument>(Argument&& argument) -> py::object {
     if constexpr (std::derived_from<std::decay_t<Argument>, py::object>) {
       return argument;
     } else {

@@ -2,7 +2,7 @@
 #include <atomic>
 #include <mutex>
 
-#include "terminal/runtime/standing.h"
+#include "terminal/runtime/inners.h"
 #include "to_python.h"
 
 namespace kestrel::python {
@@ -215,6 +215,21 @@ double checked_age(const Stamp& stamp) {
   return seconds(BootClock::now() - stamp.basis.born);
 }
 
+/// It keeps the GIL unless it has to wait.
+void await_turn(runtime::Departures& departures, const Stamp& stamp, double timeout) {
+  if (departures.has_turn(stamp)) return;
+  without_gil([&] { departures.await_turn(stamp, std::chrono::duration<double>(timeout)); });
+}
+
+void depart(runtime::Departures& departures, const Stamp& stamp, bool pinned) {
+  if (!departures.depart(stamp) && !pinned) throw Unavailable(runtime::contended());
+}
+
+py::object work(runtime::Departures& departures, const py::function& function) {
+  const runtime::Departures::Work at_work(departures);
+  return call(function);
+}
+
 /// A method that runs without the GIL, and whose result is then converted.
 template <class Owner, class... Arguments>
 auto blocking(auto method) {
@@ -230,6 +245,10 @@ void define(py::module_& module) {
       .def(py::init())
       .def("cancel", [](std::stop_source& source) { source.request_stop(); });
   py::class_<Stamp>(module, "Basis").def("checked_age", &checked_age);
+  py::class_<runtime::Departures, std::shared_ptr<runtime::Departures>>(module, "Departures")
+      .def("work", &work)
+      .def("await_turn", &await_turn)
+      .def("depart", &depart);
   py::class_<Wait>(module, "Wait").def(py::init(&make_wait));
   py::class_<KeyHandle>(module, "Handle", "A key that has been looked up.")
       .def_readonly("key", &KeyHandle::key);
@@ -253,6 +272,7 @@ void define(py::module_& module) {
       .def("read", blocking<Terminal, Request, Wait>(&Terminal::read))
       .def("scan_all", &scan_all<Terminal>)
       .def("resolve", blocking<Terminal, Names, Wait>(&Terminal::resolve))
+      .def("departures", [](const Terminal& terminal) { return Terminal::Inner::of(terminal).departures; })
       .def("transact", &transact)
       .def("watch", [](Terminal& terminal, const Request& request,
                        bool changes) { return WatchHandle(terminal, request, changes); })

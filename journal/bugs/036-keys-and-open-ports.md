@@ -7,4 +7,4 @@
 | A server's certificate never expires, and cannot be revoked. | A new authority, with new certificates for every server |
 | The root key cannot be replaced. | A new feed, and a new file on every terminal |
 | A terminal's metrics address has no login or TLS. | It is off by default, and serves only metrics. |
-| The daemon's HTTP answers are not signed, and any local user may take its port while it is down. | On a shared machine, use the library, which checks the air's signatures itself. |
+| The daemon's HTTP answers are not signed. | [systemd holds its port](stranger-takes-the-daemons-port.md), and commands and libraries ask who runs it. |

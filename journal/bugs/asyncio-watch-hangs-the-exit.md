@@ -8,7 +8,6 @@ ended after 20 s. With a watch of every version it ended.
 **Cause.** `kestrel.aio` runs each call in a `ThreadPoolExecutor`, whose threads Python joins at exit. Only the task's
 cancellation ends the call, and `async for` waits without a timeout.
 
-**Fix.** None has been tried.
+**Fix.** The calls run on daemon threads.
 
-**Test.** `test_a_program_ends_though_a_task_awaits_a_quiet_watch` in `tests/end_to_end/test_open_connector_faults.py`
-is an expected failure.
+**Test.** `test_a_program_ends_though_a_task_awaits_a_quiet_watch`.

@@ -8,7 +8,6 @@
 **Cause.** `to_sheet` decides whether an empty table needs a row for its cautions before `SheetWriter` adds the silent
 publishers and the unfinished load.
 
-**Fix.** None has been tried.
+**Fix.** It asks the writer, which has them all.
 
-**Test.** `test_an_empty_sheet_names_a_silent_publisher` in `tests/end_to_end/test_open_connector_faults.py` is an
-expected failure.
+**Test.** `test_an_empty_sheet_names_a_silent_publisher`.

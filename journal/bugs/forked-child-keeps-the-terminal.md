@@ -1,4 +1,4 @@
-# A forked child keeps its parent's terminal, or hangs on its watch (open)
+# A forked child keeps its parent's terminal, or hangs on its watch
 
 **Found by** a model tester, in 0.5.0.
 
@@ -8,6 +8,9 @@
 **Cause.** Nothing closes the listening socket, the connections or the folder's lock at a fork. Inherited watches and snapshots are
 destroyed as usual, though their threads are gone.
 
-**Fix.** None has been tried.
+**Fix.** At a fork, the child gets /dev/null in place of the terminal's locks, local sockets and lines. It never ends a watch, a snapshot or a
+scan that it has inherited, and their reads are refused before they take any lock.
 
-**Test.** There is none yet.
+**What is left.** A descriptor that one thread opens in the very moment of another's fork is still inherited.
+
+**Test.** `test_a_forked_child_keeps_nothing_of_its_dead_parents_terminal`.

@@ -9,7 +9,8 @@ disturbed.
 **Cause.** Each waiting call has a connection. `Doorman::admit` takes up to 1,000 from one user, whatever the process's
 limit.
 
-**Fix.** None has been tried.
+**Fix.** Guests get at most half of the process's limit.
 
-**Test.** `test_guests_leave_their_host_some_descriptors` in `tests/end_to_end/test_known_client_faults.py` is an
-expected failure.
+**Cost.** A call beyond that says `no_terminal` until a connection is free.
+
+**Test.** `test_guests_leave_their_host_some_descriptors`.

@@ -1,4 +1,4 @@
-# `inspect` leaves out a channel that was added (open)
+# `inspect` leaves out a channel that was added
 
 **Found by** a model tester, in 0.5.0.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `survey_live` takes its channels from that file, and never from the air.
 
-**Fix.** None has been tried.
+**Fix.** As a terminal does, it joins the channels that the schema on the air names, unless the file or `--channels` chooses some.
 
-**Test.** There is none yet.
+**Cost.** Such a channel is measured from when the schema has been heard.
+
+**Test.** `test_inspect_finds_a_channel_that_its_file_does_not_name`.

@@ -1,4 +1,4 @@
-# A stream ignores `interval_ms` while another channel is stale (open)
+# A stream ignores `interval_ms` while another channel is stale
 
 **Found by** a model tester, in 0.5.0.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The interval ends when the whole terminal is stale, and not when the watch's channels are.
 
-**Fix.** None has been tried.
+**Fix.** Streams and the commands' watches look only at the channels that their last answer read.
 
-**Test.** There is none yet.
+**Test.** `test_a_stream_keeps_its_interval_beside_a_stale_channel`.

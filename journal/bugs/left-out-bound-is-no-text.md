@@ -9,6 +9,6 @@ bytes with backslashes, and JSON replaces them with U+FFFD, and either moves the
 
 **Fix.** Keys are UTF-8, so the bound is rounded up to the next valid text before it leaves the terminal.
 
-**What is left.** No text comes after a prefix of U+10FFFF alone, so that bound is still garbled.
+No text comes after a prefix of U+10FFFF alone. Its range has no end, and the range after it, which can hold no key, is not named.
 
-**Test.** `test_a_range_that_is_left_out_holds_the_keys_of_a_cyrillic_prefix`.
+**Tests.** `test_a_range_that_is_left_out_holds_the_keys_of_a_cyrillic_prefix` and `test_a_range_that_is_left_out_has_no_end_after_the_last_character`.

@@ -1,4 +1,4 @@
-# A program takes the daemon's deleted state folder (open)
+# A program takes the daemon's deleted state folder
 
 **Found by** a model tester, in 0.5.0.
 
@@ -8,6 +8,7 @@ of two.
 **Cause.** The claim went with the folder, and the daemon retakes it only at its next save. The program finds no claim, and runs a terminal
 that never gives way.
 
-**Fix.** None has been tried.
+**Fix.** A daemon also listens on an abstract socket that is named for its folder's path. A program that names the folder attaches there, and
+one that wants a terminal of its own is refused. As for the machine's socket, only a trusted user's counts.
 
-**Test.** There is none yet.
+**Test.** `Daemon.KeepsItsFolderFromAProgramThatStartsJustAfterThatWasDeleted`.

@@ -17,11 +17,11 @@ past its deadline gets one more try, so that a held-up event loop does not turn 
 
 | Option, not built | Why not |
 |---|---|
-| Check the order of versions again too. | A valuation that takes longer than a version would never pass beside any other reader. It needs a reservation that reaches other programs. [That is open.](overtaken-results.md) |
+| Check the order of versions again too. | A valuation that takes longer than a version would never pass beside any other reader. [Later answers wait instead.](overtaken-results.md) |
 | Check again in `Watch::next` of C++. | Nothing waits there, and taking the core's lock after the order's has gone would let later versions pass. |
 
 **What failed on the way.** A watch first dropped an update that had lapsed, and waited for the next. A model tester held the event loop for 0.6 s at a time, under a fade in every second.
-The watch then said nothing at all, so its last price looked live. Every kind of watch now delivers the cause. An awaited read under those conditions got no answer in 30 s, where 0.5.0 gave 25.
+The watch then said nothing at all, so its last price looked live. Every kind of watch now delivers the cause. An awaited read under those conditions got no answer in 30 s, where 0.5.0 gave 25. The loop now makes the last try itself.
 
 **Cost.** Programs must be of their daemon's release, as before. A large result is made again if a gap falls into its making. The time of the further check was not measured.
 

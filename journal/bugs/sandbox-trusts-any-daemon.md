@@ -8,6 +8,7 @@
 
 **Cost.** A sandboxed program runs its own terminal, unless the daemon's user is mapped or it names the daemon's state folder.
 
-**Not tried.** A daemon that is itself in such a namespace gives all unmapped users one allowance and one folder of layouts.
+**A daemon in such a namespace** gave all unmapped users one folder of layouts, so one's confirmation could change another's total. It now saves
+and reads none for them. They still share one user's allowance. Two such users look like one, and a process is no measure, since a user can start any number.
 
-**Test.** `test_a_program_in_a_sandbox_trusts_no_daemon_whose_user_it_cannot_tell`.
+**Tests.** `test_a_program_in_a_sandbox_trusts_no_daemon_whose_user_it_cannot_tell` and `test_a_daemon_in_a_sandbox_saves_no_layout_for_a_user_that_it_cannot_tell`.

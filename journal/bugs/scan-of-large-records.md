@@ -9,7 +9,8 @@ first piece in four tries of four. As many bytes in records of 200 were scanned 
 **Cause.** By the code, `OpenReads::check_size` bounds a piece by its count of records. One that waits for the air then
 collects more bytes than reads may hold.
 
-**Fix.** None has been tried.
+**Fix.** Where another read would be refused for want of room, a piece goes on with fewer keys, and keeps what it has collected of those.
 
-**Test.** `test_a_scan_of_large_records_begins_in_a_small_cache` in `tests/end_to_end/test_known_client_faults.py` is an
-expected failure.
+**What is left.** Each piece waits for the air, so a scan of many caches still outlasts its snapshot.
+
+**Test.** `test_a_scan_of_large_records_begins_in_a_small_cache`.

@@ -10,7 +10,8 @@ command cannot be run again.
 **Cause.** The second command attaches to the terminal of the first, which ends it as soon as it has printed its own
 answer. The second's snapshot goes with it.
 
-**Fix.** None has been tried.
+**Fix.** After it has printed, a command keeps its terminal while another program has a snapshot there whose time has come, or comes within 10 s.
 
-**Test.** `test_two_commands_value_at_one_time_without_a_daemon` in `tests/end_to_end/test_open_connector_faults.py` is
-an expected failure.
+**Cost.** Its exit can wait for as long as such a snapshot lasts. A program's `close` does not wait.
+
+**Test.** `test_two_commands_value_at_one_time_without_a_daemon`.

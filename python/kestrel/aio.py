@@ -1,31 +1,33 @@
 """The terminal for asyncio. Each call runs on a thread, and cancelling its task cancels it.
 
 Options are those of the calls of the same name in kestrel.terminal. `on_progress` runs on the call's thread.
+If answers keep lapsing on their way to a busy event loop, the loop makes one try itself, which does not wait.
 """
 
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import functools
 import math
 import os
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from operator import attrgetter
 from typing import Any, Optional, Union
 
 from kestrel import terminal
-from kestrel._last_check import LastCheck, checked_update
+from kestrel._last_check import LastCheck
+from kestrel._loop_threads import LoopThreads
 from kestrel._native import Canceller, Handle, Wait
 from kestrel.terminal import Keys, Names, Result
-from kestrel.values import Answer, Cancelled, Field, Stamp, Status, Update, Valuation
+from kestrel.values import Answer, Cancelled, Field, Stamp, Status, Unavailable, Update, Valuation
 
 
 @functools.lru_cache(maxsize=1)
-def _threads(process: int) -> ThreadPoolExecutor:
-    """A call may wait for minutes, so none may queue behind another. A forked child needs its own threads."""
-    return ThreadPoolExecutor(max_workers=100_000, thread_name_prefix="kestrel")
+def _threads(process: int) -> LoopThreads:
+    """A forked child needs its own."""
+    return LoopThreads()
 
 
 async def _on_thread(call: Callable[..., Result], *arguments: Any, **options: Any) -> Result:
@@ -35,7 +37,7 @@ async def _on_thread(call: Callable[..., Result], *arguments: Any, **options: An
         except StopIteration as error:  # A future cannot take it. Python does the same for a coroutine.
             raise RuntimeError("the function raised StopIteration") from error
 
-    return await asyncio.get_running_loop().run_in_executor(_threads(os.getpid()), work)
+    return await asyncio.wrap_future(_threads(os.getpid()).submit(work))
 
 
 async def _cancellable(call: Callable[..., Result], *arguments: Any, **options: Any) -> Result:
@@ -47,11 +49,15 @@ async def _cancellable(call: Callable[..., Result], *arguments: Any, **options: 
 
 
 async def _checked(
-    call: Callable[..., Result], timeout: float, stamp_of: Callable[[Result], Stamp] = attrgetter("stamp")
+    call: Callable[..., Result], check: LastCheck, stamp_of: Callable[[Result], Stamp] = attrgetter("stamp")
 ) -> Result:
-    check = LastCheck(timeout)
+    has_failed = False
     while not check.passes(stamp_of(result := await _cancellable(call, timeout=check.time_left))):
-        continue
+        if has_failed or not check.time_left > 0:
+            # The way from a thread to this loop takes too long, so the loop takes what is in hand by itself.
+            with contextlib.suppress(Unavailable):
+                return call(timeout=0)
+        has_failed = True
     return result
 
 
@@ -74,7 +80,7 @@ class _Pieces(AsyncIterator[Answer]):
             begun = await _on_thread(self._begin)
             self._blocking = self._blocking or begun  # Another task may have begun it meanwhile.
         pieces = self._blocking
-        check = LastCheck(pieces._timeout)
+        check = LastCheck(pieces._departures, pieces._timeout, pinned=True)
         while True:
             place = pieces._place
             piece, after = await _cancellable(
@@ -98,7 +104,7 @@ class _Reader:
         self, keys: Keys, fields: Optional[Names] = None, *, timeout: Optional[float] = None, **options: Any
     ) -> Answer:
         call = functools.partial(self.blocking.read, _reusable(keys), _reusable(fields), **options)
-        return await _checked(call, self.blocking._timeout(timeout))
+        return await _checked(call, self.blocking._check(timeout))
 
     async def scan(
         self,
@@ -109,7 +115,7 @@ class _Reader:
         **options: Any,
     ) -> Answer:
         call = functools.partial(self.blocking.scan, prefix, _reusable(fields), **options)
-        return await _checked(call, self.blocking._timeout(timeout))
+        return await _checked(call, self.blocking._check(timeout))
 
     def scan_all(self, prefix: str = "", fields: Optional[Names] = None, **options: Any) -> _Pieces:
         return _Pieces(functools.partial(self.blocking.scan_all, prefix, _reusable(fields), **options))
@@ -127,10 +133,21 @@ class Watch:
         self._coming: Optional[asyncio.Task[Optional[Update]]] = None
 
     async def read(self, *, timeout: float = terminal.DEFAULT_TIMEOUT, **options: Any) -> Answer:
-        return await _checked(functools.partial(self.blocking.read, **options), timeout)
+        return await _checked(
+            functools.partial(self.blocking.read, **options), LastCheck(self.blocking._departures, timeout)
+        )
 
     async def next(self, *, timeout: float = terminal.DEFAULT_TIMEOUT) -> Optional[Update]:
         """For one task at a time. After a call that was cancelled, the next update is whole."""
+        check = LastCheck(self.blocking._departures, timeout)
+        while (update := await self._next_on_thread(check.time_left)) is not None:
+            # If that was overtaken on its way to this loop, so might the next be.
+            update = check.update(update, self.blocking.start_over) or self.blocking.next(timeout=0)
+            if update is not None or not check.time_left > 0:
+                break
+        return update
+
+    async def _next_on_thread(self, timeout: float) -> Optional[Update]:
         if self._coming is not None:  # A cancelled call may still take an update, which nobody gets.
             await asyncio.wait([self._coming])
             self.blocking.start_over()
@@ -142,7 +159,7 @@ class Watch:
         finally:
             canceller.cancel()
         self._coming = None
-        return checked_update(update, self.blocking.start_over)
+        return update
 
     def close(self) -> None:
         self._closed = True
@@ -169,7 +186,8 @@ class Portfolio:
         self.blocking = blocking
 
     async def value(self, *, timeout: float = terminal.DEFAULT_TIMEOUT, **options: Any) -> Valuation:
-        return await _checked(functools.partial(self.blocking.value, **options), timeout)
+        check = LastCheck(self.blocking._departures, timeout, self.blocking._pinned)
+        return await _checked(functools.partial(self.blocking.value, **options), check)
 
 
 class Terminal(_Reader):
@@ -220,7 +238,7 @@ class Terminal(_Reader):
         def call(**waiting: Any) -> tuple[Result, Stamp]:
             return self.blocking.transact(function, **waiting, **options)
 
-        return await _checked(call, timeout, lambda outcome: outcome[1])
+        return await _checked(call, self.blocking._check(timeout), lambda outcome: outcome[1])
 
     async def portfolio(self, holdings: Union[str, bytes], **options: Any) -> Portfolio:
         return Portfolio(await _on_thread(self.blocking.portfolio, holdings, **options))

@@ -4,18 +4,17 @@ from __future__ import annotations
 
 import math
 import os
-import time
 from collections.abc import Callable, Iterable, Iterator
 from datetime import datetime, timedelta, timezone
+from operator import itemgetter
 from typing import Any, Literal, Optional, TypeVar, Union, get_args
 
 from kestrel import _native
-from kestrel._last_check import LastCheck, checked_update
-from kestrel._native import Canceller, Handle, Wait
+from kestrel._last_check import LastCheck
+from kestrel._native import Canceller, Departures, Handle, Request, Wait
 from kestrel.values import Answer, Cancelled, Field, Progress, Stamp, Status, Update, Valuation
 
 Result = TypeVar("Result")
-Stamped = TypeVar("Stamped", Answer, Valuation)
 Names = Iterable[str]
 Keys = Union[Names, Iterable[Handle]]
 Sharing = Literal["automatic", "attached", "private"]
@@ -61,15 +60,6 @@ def _request(
     )
 
 
-def _checked(
-    ask: Callable[[Wait], Stamped], timeout: float, cancel: Optional[Canceller], on_progress: OnProgress
-) -> Stamped:
-    check, wait = LastCheck(timeout), Wait(timeout, cancel, on_progress)
-    while not check.passes((result := ask(wait)).stamp):
-        continue
-    return result
-
-
 class Transaction:
     """The reads of one function transaction, all at one version. Good only inside that function."""
 
@@ -96,15 +86,21 @@ class _Pieces(Iterator[Answer]):
     """It moves on as a piece is returned, so one that an interruption kept from the caller is read again."""
 
     def __init__(
-        self, place: _native.ScanPlace, timeout: float, cancel: Optional[Canceller], on_progress: OnProgress
+        self,
+        place: _native.ScanPlace,
+        departures: Departures,
+        timeout: float,
+        cancel: Optional[Canceller],
+        on_progress: OnProgress,
     ) -> None:
         self._place = place
+        self._departures = departures
         self._cancel = cancel
         self._on_progress = on_progress
         self._timeout = timeout
 
     def __next__(self) -> Answer:
-        check = LastCheck(self._timeout)
+        check = LastCheck(self._departures, self._timeout, pinned=True)
         while True:
             place = self._place
             piece, after = place.piece(Wait(check.time_left, self._cancel, self._on_progress))
@@ -122,10 +118,20 @@ class _Reader:
     """The reads of a terminal, at its newest version, and of a snapshot, at its own."""
 
     _native: Union[_native.Terminal, _native.Snapshot]
+    _departures: Departures
     _default_timeout = DEFAULT_TIMEOUT
 
     def _timeout(self, timeout: Optional[float]) -> float:
         return self._default_timeout if timeout is None else timeout
+
+    def _check(self, timeout: Optional[float]) -> LastCheck:
+        return LastCheck(self._departures, self._timeout(timeout), isinstance(self, Snapshot))
+
+    def _read(
+        self, request: Request, timeout: float, cancel: Optional[Canceller], on_progress: OnProgress
+    ) -> Answer:
+        wait = Wait(timeout, cancel, on_progress)
+        return self._check(timeout).run(lambda: self._native.read(request, wait))
 
     def read(
         self,
@@ -138,9 +144,7 @@ class _Reader:
     ) -> Answer:
         """Without `fields` it reads whole records."""
         request = _request(keys, fields)
-        return _checked(
-            lambda wait: self._native.read(request, wait), self._timeout(timeout), cancel, on_progress
-        )
+        return self._read(request, self._timeout(timeout), cancel, on_progress)
 
     def scan(
         self,
@@ -160,9 +164,7 @@ class _Reader:
         If the answer's `more` is true, ask again with `after` set to its last key.
         """
         request = _request([], fields, prefix, limit, after, start, end)
-        return _checked(
-            lambda wait: self._native.read(request, wait), self._timeout(timeout), cancel, on_progress
-        )
+        return self._read(request, self._timeout(timeout), cancel, on_progress)
 
     def scan_all(
         self,
@@ -180,7 +182,7 @@ class _Reader:
         A terminal pins a snapshot for this, so it too may raise Aborted.
         """
         scan = self._native.scan_all(_request([], fields, prefix, start=start, end=end))
-        return _Pieces(scan, self._timeout(timeout), cancel, on_progress)
+        return _Pieces(scan, self._departures, self._timeout(timeout), cancel, on_progress)
 
 
 class Snapshot(_Reader):
@@ -190,7 +192,10 @@ class Snapshot(_Reader):
     160 s), or if old versions that it needs will not air.
     """
 
-    def __init__(self, native: _native.Snapshot, default_timeout: float = DEFAULT_TIMEOUT) -> None:
+    def __init__(
+        self, native: _native.Snapshot, departures: Departures, default_timeout: float = DEFAULT_TIMEOUT
+    ) -> None:
+        self._departures = departures
         self._native = native
         self._default_timeout = default_timeout
 
@@ -198,7 +203,8 @@ class Snapshot(_Reader):
 class Watch:
     """A standing request, kept in hand until it is closed. Nothing is queued: a slow caller skips ahead."""
 
-    def __init__(self, native: _native.Watch) -> None:
+    def __init__(self, native: _native.Watch, departures: Departures) -> None:
+        self._departures = departures
         self._native: Optional[_native.Watch] = native
 
     def read(
@@ -215,7 +221,8 @@ class Watch:
             if on_progress is not None:
                 on_progress(progress)
 
-        return _checked(self._open().read, timeout, cancel, tell)
+        native, wait = self._open(), Wait(timeout, cancel, tell)
+        return LastCheck(self._departures, timeout).run(lambda: native.read(wait))
 
     def next(
         self, *, timeout: float = DEFAULT_TIMEOUT, cancel: Optional[Canceller] = None
@@ -224,14 +231,18 @@ class Watch:
 
         After a call that raised, as on Ctrl-C, the next update is whole.
         """
-        deadline = time.monotonic() + timeout
+        check = LastCheck(self._departures, timeout)
+
+        def glance() -> Optional[Update]:
+            return check.update(native.next(Wait(min(left, _GLANCE), cancel, None)), native.start_over)
+
         while True:  # In short steps, so that Ctrl-C and close() are noticed.
-            left = deadline - time.monotonic()
+            left = check.time_left
             native = self._open()
             try:
-                update = native.next(Wait(min(left, _GLANCE), cancel, None))
+                update = self._departures.work(glance)
                 if update is not None or not left > _GLANCE:
-                    return checked_update(update, native.start_over)
+                    return update
             except BaseException:  # A signal's handler runs once an update has been taken.
                 native.start_over()
                 raise
@@ -272,7 +283,9 @@ class Watch:
 class Portfolio:
     """A holdings file, whose prices are kept in hand until its last reference goes."""
 
-    def __init__(self, native: _native.Portfolio) -> None:
+    def __init__(self, native: _native.Portfolio, departures: Departures, pinned: bool) -> None:
+        self._departures = departures
+        self._pinned = pinned
         self._native = native
 
     def value(
@@ -282,7 +295,8 @@ class Portfolio:
         cancel: Optional[Canceller] = None,
         on_progress: OnProgress = None,
     ) -> Valuation:
-        return _checked(self._native.value, timeout, cancel, on_progress)
+        wait = Wait(timeout, cancel, on_progress)
+        return LastCheck(self._departures, timeout, self._pinned).run(lambda: self._native.value(wait))
 
 
 class Terminal(_Reader):
@@ -311,6 +325,7 @@ class Terminal(_Reader):
         self._native = _native.Terminal(
             os.fsencode(terminal_file), state, cache_bytes, trusts_clock, ways.index(sharing)
         )
+        self._departures = self._native.departures()
 
     def transact(
         self,
@@ -325,11 +340,12 @@ class Terminal(_Reader):
         No answer before it has a later version. If the function cannot keep up with that, it raises Waiting
         early, with the cause "contended". with_snapshot has no such limit.
         """
-        check, wait = LastCheck(timeout), Wait(timeout, cancel, on_progress)
-        while True:
-            result, stamp = self._native.transact(lambda native: function(Transaction(native)), wait)
-            if check.passes(stamp):
-                return result, stamp
+        wait = Wait(timeout, cancel, on_progress)
+
+        def ask() -> tuple[Result, Stamp]:
+            return self._native.transact(lambda native: function(Transaction(native)), wait)
+
+        return self._check(timeout).run(ask, itemgetter(1))
 
     def watch(
         self,
@@ -347,12 +363,13 @@ class Terminal(_Reader):
         With `changes`, an update after the first has only the records that have changed: see Update.
         """
         return Watch(
-            self._native.watch(_request(keys, fields, prefix, limit, after, refresh=refresh), changes)
+            self._native.watch(_request(keys, fields, prefix, limit, after, refresh=refresh), changes),
+            self._departures,
         )
 
     def pin(self, at: Union[None, int, datetime] = None) -> Snapshot:
         """Pins the newest version, or the first from a time on, which is the same for every terminal."""
-        return Snapshot(self._native.pin(_nanoseconds(at)))
+        return Snapshot(self._native.pin(_nanoseconds(at)), self._departures)
 
     def resolve(
         self, keys: Names, *, timeout: float = DEFAULT_TIMEOUT, cancel: Optional[Canceller] = None
@@ -375,7 +392,7 @@ class Terminal(_Reader):
         """`holdings`, `aliases` and `layout` are the contents of such files as `kestrel value` takes."""
         text = holdings.encode() if isinstance(holdings, str) else holdings
         options = currency, _listed(prices), aliases, layout, encoding, names, _nanoseconds(at)
-        return Portfolio(_native.Portfolio(self._native, text, *options))
+        return Portfolio(_native.Portfolio(self._native, text, *options), self._departures, at is not None)
 
     def with_snapshot(
         self,
@@ -392,7 +409,9 @@ class Terminal(_Reader):
         """
         each = DEFAULT_TIMEOUT if timeout is None else timeout
         wait = Wait(math.inf if timeout is None else timeout, cancel, None)
-        return self._native.with_snapshot(lambda native: function(Snapshot(native, each)), wait, each)
+        return self._native.with_snapshot(
+            lambda native: function(Snapshot(native, self._departures, each)), wait, each
+        )
 
     def fields(self, *, timeout: float = DEFAULT_TIMEOUT, cancel: Optional[Canceller] = None) -> list[Field]:
         """The feed's fields, the key first."""

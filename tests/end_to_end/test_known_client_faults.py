@@ -1,4 +1,4 @@
-"""Faults that clients have met, each with a file in journal/bugs. Open ones are strict expected failures."""
+"""Faults that clients have met, each with a file in journal/bugs."""
 
 import contextlib
 import errno
@@ -17,11 +17,6 @@ import publisher_rig
 from harness import BUILD, DEADLINE_S, SCHEMA, wait_until
 from rig.programs import run
 from terminal_daemon import Daemon
-
-
-def known_fault(reason):
-    """Only `pytest.fail` counts as the fault, so a test whose setting up breaks does not pass."""
-    return pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=reason)
 
 
 def address(feed):
@@ -151,7 +146,6 @@ def test_a_watch_waits_for_the_daemon_though_its_program_can_make_no_folder(make
             pytest.fail(str(error))
 
 
-@known_fault("a piece that waits for the air is bounded by its records, and not by their bytes")
 def test_a_scan_of_large_records_begins_in_a_small_cache(make_feed):
     noise = random.Random(1)
     records = "symbol,name\n" + "".join(f"K{n:04},n{noise.randbytes(4000).hex()}\n" for n in range(2000))
@@ -178,7 +172,6 @@ for _ in sys.stdin:
 """
 
 
-@known_fault("a program's terminal admits guests whatever its limit on descriptors")
 def test_guests_leave_their_host_some_descriptors(make_feed):
     config = make_feed().terminal_config
     command = ["env", f"PYTHONPATH={BUILD}/python", sys.executable, "-c", HOST_WITH_FEW_DESCRIPTORS, config]

@@ -3,6 +3,7 @@
 import asyncio
 import copy
 import multiprocessing
+import os
 import pickle
 import signal
 import threading
@@ -16,7 +17,6 @@ import kestrel.aio
 from harness import DEADLINE_S, RECORDS, ROOT, SCHEMA, wait_until
 from rig import programs
 from terminal_daemon import Daemon
-from test_known_faults import known_fault
 from test_shared_terminal import JAVA
 from test_terminal_channels import CHANNELS, OPTION, SHARE, options_on_a_late_carrier
 
@@ -146,7 +146,6 @@ def test_an_awaited_answer_is_as_old_as_it_says(desk):
     asyncio.run(run())
 
 
-@known_fault("the last check does not keep the order of calls that overlap")
 def test_an_awaited_answer_is_no_older_than_one_that_overtook_it(desk, monkeypatch):
     async def run():
         async with kestrel.aio.Terminal(desk[0], sharing="attached") as terminal:
@@ -165,6 +164,72 @@ def test_an_awaited_answer_is_no_older_than_one_that_overtook_it(desk, monkeypat
 
     if not asyncio.run(run()):
         pytest.fail("the answer came after one of a later version")
+
+
+def test_an_awaited_read_ends_though_a_gap_comes_each_time_that_the_loop_is_held(desk, monkeypatch):
+    file, _, dark = desk
+
+    async def run():
+        async with kestrel.aio.Terminal(file, sharing="attached") as terminal:
+            on_thread = kestrel.aio._on_thread
+
+            async def held_through_a_gap(*arguments, **options):
+                answer = await on_thread(*arguments, **options)
+                darken(terminal.blocking, dark)
+                dark.clear()
+                terminal.blocking.read([OPTION])
+                return answer
+
+            with monkeypatch.context() as patch:
+                patch.setattr(kestrel.aio, "_on_thread", held_through_a_gap)
+                return await terminal.read([OPTION], timeout=DEADLINE_S)
+
+    assert OPTION in asyncio.run(run())
+
+
+@pytest.mark.parametrize("kind", ["read", "value"])
+def test_a_later_answer_waits_for_one_that_python_is_still_making(desk, monkeypatch, kind):
+    with kestrel.Terminal(desk[0], sharing="attached") as terminal, ThreadPoolExecutor() as pool:
+        portfolio = terminal.portfolio(f"symbol,quantity\n{SHARE},1\n")
+        portfolio.value()
+        stamp_on, quick, done = kestrel.values.stamp_on, [0], threading.Event()
+
+        def slowly(*members):
+            if threading.current_thread() is threading.main_thread():
+                time.sleep(0.5)
+                seen_meanwhile[:] = quick
+            return stamp_on(*members)
+
+        def read_quickly():
+            while not done.wait(0.005):
+                quick[0] = terminal.read([SHARE]).stamp.version
+
+        seen_meanwhile = []
+        monkeypatch.setattr(kestrel.values, "stamp_on", slowly)
+        reader = pool.submit(read_quickly)
+        try:
+            result = terminal.read([SHARE]) if kind == "read" else portfolio.value()
+        finally:
+            done.set()
+        reader.result()
+        assert result.stamp.version >= seen_meanwhile[0]
+
+
+def test_no_answer_leaves_a_fifth_of_a_second_into_a_pause_of_its_terminal(desk, monkeypatch):
+    file, daemon, _ = desk
+    with kestrel.Terminal(file, sharing="attached") as terminal:
+        terminal.read([SHARE])
+        stamp_on = kestrel.values.stamp_on
+
+        def in_a_pause(*members):
+            daemon.process.send_signal(signal.SIGSTOP)
+            os.waitpid(daemon.process.pid, os.WUNTRACED)
+            time.sleep(0.2)
+            return stamp_on(*members)
+
+        monkeypatch.setattr(kestrel.values, "stamp_on", in_a_pause)
+        with pytest.raises(kestrel.Stale, match="no_terminal"):
+            terminal.read([SHARE], timeout=5)
 
 
 def test_an_asyncio_scan_goes_on_after_a_timeout_and_a_cancellation(desk):

@@ -130,14 +130,12 @@ print("leaving")
 """
 
 
-@known_fault("Python joins the pool's threads at exit, and nothing cancels their calls")
 def test_a_program_ends_though_a_task_awaits_a_quiet_watch(feed):
     with python(STOPPED_LOOP, feed.terminal_config) as program:
         assert program.stdout.readline() == "leaving\n"
         fail_unless_it_ends(program)
 
 
-@known_fault("a command ends its terminal while another command's snapshot is open on it")
 def test_two_commands_value_at_one_time_without_a_daemon(feed, tmp_path):
     (holdings := tmp_path / "holdings.csv").write_text("symbol,quantity\nK0004,1\n")
     close = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + 40))
@@ -161,7 +159,6 @@ def test_two_commands_value_at_one_time_without_a_daemon(feed, tmp_path):
     assert total.startswith("Total 4.25 USD\n")
 
 
-@known_fault("an empty table gets a row only for more keys or a channel that is left out")
 def test_an_empty_sheet_names_a_silent_publisher(make_feed, tmp_path):
     feed = make_feed("--publisher", "quotes")
     publisher_rig.publisher(feed, "set", "quotes", "--silence-deadline-ms", 100)

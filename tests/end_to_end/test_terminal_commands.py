@@ -156,8 +156,14 @@ def test_commands_report_a_daemon_that_is_stale_or_ends_and_then_do_without_it(m
             next_update(watch.stdout, lambda update: update["state"] == "live")
         watches[0].send_signal(signal.SIGINT)
         watches[0].communicate(timeout=DEADLINE_S)
+    try:
+        next_update(watches[1].stdout, lambda update: update.get("cause") == "no_terminal")
+        with Daemon(feed, tmp_path):
+            next_update(watches[1].stdout, lambda update: update["state"] == "live")
+    finally:
+        watches[1].send_signal(signal.SIGINT)
     watches[1].communicate(timeout=DEADLINE_S)
-    assert [watch.returncode for watch in watches] == [0, 1]
+    assert [watch.returncode for watch in watches] == [0, 0]
     assert "3.25" in kestrel(*read).stdout
 
 

@@ -2,6 +2,7 @@
 
 #include "base/http/http_target.h"
 #include "base/http/transport.h"
+#include "base/os/socket_owner.h"
 
 namespace kestrel::http {
 namespace {
@@ -18,6 +19,7 @@ class BlockingStream {
   bool connect(const Server& server) {
     if (!finish([&](auto done) { stream_.async_connect(resolve(io_, server.address), done); })) return false;
     stream_.socket().set_option(Tcp::no_delay(true));
+    if (server.check_user && !tell_user(server.check_user)) return false;
     return !server.authority ||
            finish([&](auto done) { stream_.begin_tls_with(server.address.host, *server.authority, done); });
   }
@@ -29,6 +31,20 @@ class BlockingStream {
   }
 
  private:
+  /// False if the server has gone. A kernel that names no socket's owner leaves nothing to tell.
+  bool tell_user(const std::function<void(uid_t)>& check) {
+    error_code gone;
+    const Tcp::endpoint remote = stream_.socket().remote_endpoint(gone);
+    if (gone || !remote.address().is_v4()) return false;
+    sockaddr_in client{};
+    sockaddr_in server{};
+    std::memcpy(&client, stream_.socket().local_endpoint().data(), sizeof client);
+    std::memcpy(&server, remote.data(), sizeof server);
+    const std::optional<uid_t> user = os::server_owner(client, server);
+    if (user) check(*user);
+    return user || !os::socket_owner(client, server);
+  }
+
   bool finish(const auto& start) {
     error_code outcome;
     stream_.expires_after(patience_());

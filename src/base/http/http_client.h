@@ -1,6 +1,8 @@
 // Makes one HTTP request, and reads its reply as it comes.
 #pragma once
 
+#include <sys/types.h>
+
 #include <functional>
 
 #include "base/config/address.h"
@@ -20,6 +22,8 @@ struct Server {
   std::shared_ptr<TlsIdentity>
       authority;  ///< Null without TLS. Otherwise the certificate must name the host.
   std::uint64_t most_reply_bytes = UINT64_MAX;
+  /// For a server on loopback. It is told who runs that before anything is sent, and throws to refuse them.
+  std::function<void(uid_t)> check_user;
 };
 
 /// Passes on each line of the reply's body, whatever its status. Gives true once the body has come whole,

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <charconv>
 #include <thread>
 
 #include "base/http/http_connection.h"
@@ -11,9 +12,30 @@ namespace {
 
 constexpr auto kAcceptPause = std::chrono::milliseconds(50);
 
+int number_in_environment(const char* name) {
+  const char* text = std::getenv(name);  // NOLINT(concurrency-mt-unsafe): nothing sets it
+  int number = 0;
+  if (text != nullptr) std::from_chars(text, text + std::strlen(text), number);
+  return number;
+}
+
+/// The socket that systemd holds at this address and has passed on, if any. See sd_listen_fds(3).
+std::optional<int> passed_socket(const Tcp::endpoint& wanted) {
+  constexpr int kFirstPassed = 3;
+  if (number_in_environment("LISTEN_PID") != getpid()) return std::nullopt;
+  for (int socket = kFirstPassed; socket - kFirstPassed < number_in_environment("LISTEN_FDS"); ++socket) {
+    Tcp::endpoint bound;
+    auto size = static_cast<socklen_t>(bound.capacity());
+    if (getsockname(socket, bound.data(), &size) == 0 && bound == wanted) return socket;
+  }
+  return std::nullopt;
+}
+
 Tcp::acceptor listen_on(asio::io_context& io, const config::HostPort& address) {
   try {
-    return {io, resolve(io, address)};
+    const Tcp::endpoint wanted = resolve(io, address);
+    if (const std::optional<int> socket = passed_socket(wanted)) return {io, wanted.protocol(), *socket};
+    return {io, wanted};
   } catch (const boost::system::system_error& error) {
     throw CannotListen(fmt::format("cannot listen on {}: {}", address.to_string(), error.code().message()));
   }

@@ -4,6 +4,9 @@
 #include <linux/netlink.h>
 #include <linux/sock_diag.h>
 
+#include <fstream>
+#include <limits>
+
 #include "base/os/descriptor.h"
 
 namespace kestrel::os {
@@ -37,6 +40,23 @@ std::optional<uid_t> socket_owner(const sockaddr_in& client, const sockaddr_in& 
   return is_open ? std::optional(reply.body.idiag_uid) : std::nullopt;
 } catch (const std::system_error&) {
   return {};
+}
+
+std::optional<uid_t> server_owner(const sockaddr_in& client, const sockaddr_in& server) {
+  const std::optional<uid_t> listener = socket_owner(server, {});
+  const std::optional<uid_t> accepted = socket_owner(server, client);  // NOLINT(*-suspicious-call-argument)
+  return accepted ? accepted : listener;
+}
+
+bool may_be_anybody(uid_t user) {
+  uid_t overflow = 65534;
+  std::ifstream("/proc/sys/kernel/overflowuid") >> overflow;
+  if (user != overflow) return false;
+  uid_t inside = 0;
+  uid_t outside = 0;
+  uid_t mapped = 0;
+  std::ifstream("/proc/self/uid_map") >> inside >> outside >> mapped;
+  return mapped != std::numeric_limits<uid_t>::max();
 }
 
 }  // namespace kestrel::os

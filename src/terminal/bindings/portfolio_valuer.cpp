@@ -30,7 +30,6 @@ PortfolioValue to_public(const valuation::Valuation& valuation) {
                            position.value ? position.value->text(2) : "", position.problem});
   }
   value.json = forms::to_json(valuation);
-  value.stamp.age = valuation::age_now(valuation.stamp);
   return value;
 }
 
@@ -39,10 +38,14 @@ PortfolioValue to_public(const valuation::Valuation& valuation) {
 struct PortfolioValuer::Inner {
   Inner(Terminal& terminal, std::string holdings, const ValuationOptions& options)
       : valuer(terminal, holdings_file(terminal, std::move(holdings), options), proposer::propose,
-               {options.prices, options.currency, options.names, options.at}) {}
+               {options.prices, options.currency, options.names, options.at}),
+        departures(Terminal::Inner::of(terminal).departures),
+        is_pinned(options.at.has_value()) {}
 
   std::timed_mutex mutex;
   valuation::Valuer valuer;
+  std::shared_ptr<runtime::Departures> departures;
+  bool is_pinned;
 };
 
 PortfolioValuer::PortfolioValuer(Terminal& terminal, std::string holdings,
@@ -53,14 +56,29 @@ PortfolioValuer::PortfolioValuer(Terminal& terminal, std::string holdings,
 }
 
 PortfolioValue PortfolioValuer::value(const Wait& wait) const try {
+  runtime::Departures& departures = *inner_->departures;
+  departures.give_up_place();
   std::unique_lock turn(inner_->mutex, std::defer_lock);
   while (!turn.try_lock_for(std::chrono::milliseconds(100))) {
     if (wait.stop.stop_requested()) throw Cancelled("the call was cancelled");
     if (wait.on_progress) wait.on_progress(runtime::contended());
     if (Wait::Clock::now() >= wait.deadline) throw Unavailable(runtime::contended());
   }
+  // A caller who is at work goes on with the result, and lets it depart.
+  std::optional<runtime::Departures::Work> work;
+  if (!departures.is_at_work()) work.emplace(departures);
+  Wait placeless = wait;
+  placeless.on_progress = [&](const Progress& progress) {
+    if (wait.on_progress) wait.on_progress(progress);
+    departures.give_up_place();
+  };
   for (runtime::LastCheck check(wait);;) {
-    if (PortfolioValue value = to_public(inner_->valuer.value(wait)); check.passes(value.stamp)) return value;
+    PortfolioValue value = to_public(inner_->valuer.value(placeless));
+    if (work) departures.await_turn(value.stamp, wait);
+    value.stamp.age = valuation::age_now(value.stamp);
+    std::optional<Progress> lapse = runtime::lapse_of(value.stamp);
+    if (!lapse && work && !departures.depart(value.stamp) && !inner_->is_pinned) lapse = runtime::contended();
+    if (check.passes(lapse)) return value;
   }
 } catch (const InputError& error) {
   throw Refused(error.what());

@@ -61,6 +61,7 @@ class SheetWriter {
     add_row(text_, row);
   }
 
+  [[nodiscard]] bool has_cautions() const { return !stamp_.back().empty(); }
   /// Without the byte order mark, Excel would not take it for UTF-8.
   [[nodiscard]] std::string text() const { return "\xEF\xBB\xBF" + text_ + '\n'; }
 
@@ -98,9 +99,8 @@ std::string to_sheet(const Answer& answer) {
     const std::string caution = fmt::format("channel {} {}", omission.channel, name_of(omission.status));
     if (std::ranges::count(cautions, caution) == 0) cautions.push_back(caution);
   }
-  const bool has_cautions = !cautions.empty();
   SheetWriter sheet(answer.stamp, header, std::move(cautions));
-  if (answer.records.empty() && has_cautions) sheet.add(TextRow(header.size()));
+  if (answer.records.empty() && sheet.has_cautions()) sheet.add(TextRow(header.size()));
   for (const Record& record : answer.records) {
     TextRow row = {kept_as_text(record.key)};
     for (std::size_t column = first_value(answer); column < answer.fields.size(); ++column)

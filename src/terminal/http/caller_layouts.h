@@ -7,6 +7,8 @@
 #include <filesystem>
 #include <optional>
 
+#include "base/os/socket_owner.h"
+
 namespace kestrel::http {
 
 struct LayoutFolders {
@@ -17,8 +19,9 @@ struct LayoutFolders {
 
   /// Empty for a caller who is not known.
   [[nodiscard]] std::filesystem::path of(std::optional<uid_t> user) const {
+    if (!user || os::may_be_anybody(*user)) return {};
     if (user == own_user && !own.empty()) return own;
-    return user && !others.empty() ? others / std::to_string(*user) : std::filesystem::path();
+    return others.empty() ? std::filesystem::path() : others / std::to_string(*user);
   }
 };
 

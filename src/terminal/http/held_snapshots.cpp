@@ -18,7 +18,8 @@ std::string HeldSnapshots::hold(Terminal& terminal, std::optional<Timestamp> at,
       std::ranges::count_if(held_, [&](const auto& entry) { return entry.first.first == owner; });
   if (held_.size() >= kMaxSnapshots || (!owner.empty() && own >= kMaxSnapshotsOfToken))
     throw HttpRefusal(429, "too many snapshots are held already. DELETE each when you are done with it");
-  const Snapshot snapshot(Terminal::Inner::of(terminal).pin({.time = at, .with_first_answer = !at}));
+  const Snapshot snapshot(
+      Terminal::Inner::of(terminal).pin_for_caller({.time = at, .with_first_answer = !at}));
   std::string id = new_token_secret();
   // Its first answer may take about as long as its version then lasts.
   held_.emplace(std::pair(owner, id), Held{snapshot, now + ahead + 2 * kMaxSnapshotAge});

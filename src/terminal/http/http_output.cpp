@@ -6,6 +6,7 @@
 
 #include "base/os/clock.h"
 #include "base/os/waits.h"
+#include "terminal/runtime/standing.h"
 
 namespace kestrel::http {
 namespace {
@@ -95,15 +96,17 @@ Reply dated(Reply live, const Client& client, Duration max_age) {
 void stream(Client& caller, const Terminal& terminal, Duration interval, const NextUpdate& next) {
   const std::stop_token stop = caller.stop_token();
   bool sent_live = false;
+  std::uint16_t channels = 0;
   for (Instant due;;) {
     const Instant heartbeat = os::local_now() + kHeartbeat;
     for (Duration rest; (rest = std::min(due, heartbeat) - os::local_now()) > Duration{};) {
       if (os::stopped_during(std::min(rest, kGlance), stop)) throw Cancelled("the call was cancelled");
-      if (rest > kGlance && sent_live && terminal.status().progress.readiness == Readiness::kStale) due = {};
+      if (rest > kGlance && sent_live && runtime::is_any_stale(terminal.status(), channels)) due = {};
     }
     if (stop.stop_requested()) throw Cancelled("the call was cancelled");
     std::optional<Reply> update =
-        due > heartbeat ? std::nullopt : next(Wait(std::max(heartbeat - os::local_now(), Duration{}), stop));
+        due > heartbeat ? std::nullopt
+                        : next(Wait(std::max(heartbeat - os::local_now(), Duration{}), stop), channels);
     if (update) {
       const Instant now = os::local_now();
       sent_live = update->body.starts_with(R"({"state":"live",)");

@@ -10,8 +10,9 @@ namespace kestrel::http {
 /// The status and JSON that suit a failure.
 Reply reply_to_failure(const std::exception_ptr& failure);
 
-/// Gives a watch's next update as JSON, dated if it is live, or nothing at the deadline.
-using NextUpdate = std::function<std::optional<Reply>(const Wait&)>;
+/// Gives a watch's next update as JSON, dated if it is live, or nothing at the deadline. For a live one it
+/// sets the channels that were read, as in its Basis.
+using NextUpdate = std::function<std::optional<Reply>(const Wait&, std::uint16_t& channels)>;
 
 /// A stream's live line ends with these three members. By the first, which has the time since the request
 /// came, or the last, which has the machine's boot clock, a reader can tell how long the line waited for it.

@@ -17,6 +17,31 @@ constexpr std::size_t kMostAnswerBytes = std::size_t{256} << 20U;
 /// The limit on open calls is bound enough for these.
 constexpr std::size_t kSmallAnswerBytes = std::size_t{64} << 10U;
 
+/// The same two for what valuations and watches hold while they are open.
+constexpr std::size_t kMostWorkBytes = std::size_t{512} << 20U;
+constexpr std::size_t kSmallWorkBytes = std::size_t{1} << 20U;
+constexpr std::size_t kSmallBodyBytes = std::size_t{64} << 10U;
+/// About what a holding or a watched key takes, and a byte of a holdings file.
+constexpr std::size_t kWorkPerRow = 800;
+constexpr std::size_t kWorkPerByte = 8;
+
+std::shared_ptr<void> lease_from(std::atomic<std::size_t>& taken, std::size_t bytes, std::size_t most,
+                                 const char* refusal) {
+  const std::size_t others = taken.fetch_add(bytes);
+  std::shared_ptr<void> lease(&taken, [bytes](std::atomic<std::size_t>* all) { *all -= bytes; });
+  if (others < most) return lease;
+  throw HttpRefusal(429, refusal);
+}
+
+std::size_t work_of_watching(const HttpRequest& request) {
+  return std::min(request.query.size() + std::ranges::count(request.body, ','), kMaxKeys) * kWorkPerRow;
+}
+
+std::size_t work_of_valuing(const std::string& body) {
+  const std::size_t rows = std::max(std::ranges::count(body, '\n'), std::ranges::count(body, '\r'));
+  return std::min(rows, kMaxKeys) * kWorkPerRow + body.size() * kWorkPerByte;
+}
+
 std::size_t memory_bytes(const Answer& answer) {
   std::size_t bytes = 0;
   for (const Record& record : answer.records) {
@@ -96,9 +121,17 @@ Reply Routes::route(HttpRequest request, Client& client) {
   if ((post || request.method == "DELETE") && path == "/v1/snapshot") return hold_or_release(request, client);
 
   const auto slot = take_slot();
-  if ((get || post) && path == "/v1/read") return read(read_call(request), client);
-  if ((get || post) && path == "/v1/watch") watch(read_call(request), client);
-  if (post && path == "/v1/value") return value(value_call(std::move(request)), client);
+  if ((get || post) && path == "/v1/read") return read(parse_in_turn(request), client);
+  if ((get || post) && path == "/v1/watch") {
+    const auto work = lease_for_work(work_of_watching(request));
+    watch(parse_in_turn(request), client);
+  }
+  const auto work = lease_for_work(work_of_valuing(request.body));
+  if (post && path == "/v1/value") {
+    Reply reply = value(value_call(std::move(request)), client);
+    reply.lease = work;
+    return reply;
+  }
   if (post && path == "/v1/value/watch") watch_value(value_call(std::move(request)), client);
   throw HttpRefusal(404, "no such path, or not with this method");
 }
@@ -107,6 +140,12 @@ std::string Routes::metrics(const std::string& token) const {
   TokenUses uses = tokens_ ? tokens_->uses() : TokenUses();
   if (!token.empty()) uses = {{token, uses.at(token)}};
   return metrics_text(terminal_.status(), open_calls_, uses);
+}
+
+ReadCall Routes::parse_in_turn(const HttpRequest& request) {
+  std::unique_lock turn(parsing_, std::defer_lock);
+  if (request.body.size() > kSmallBodyBytes) turn.lock();
+  return read_call(request);
 }
 
 std::shared_ptr<void> Routes::take_slot() {
@@ -119,10 +158,13 @@ std::shared_ptr<void> Routes::take_slot() {
 std::shared_ptr<void> Routes::lease_for(const Answer& answer) {
   const std::size_t bytes = memory_bytes(answer);
   if (bytes <= kSmallAnswerBytes) return nullptr;
-  const std::size_t others = answer_bytes_.fetch_add(bytes);
-  std::shared_ptr<void> lease(this, [bytes](Routes* routes) { routes->answer_bytes_ -= bytes; });
-  if (others < kMostAnswerBytes) return lease;
-  throw HttpRefusal(429, "too many large answers are being sent already");
+  return lease_from(answer_bytes_, bytes, kMostAnswerBytes, "too many large answers are being sent already");
+}
+
+std::shared_ptr<void> Routes::lease_for_work(std::size_t bytes) {
+  if (bytes <= kSmallWorkBytes) return nullptr;
+  return lease_from(work_bytes_, bytes, kMostWorkBytes,
+                    "too many large valuations and watches are under way already");
 }
 
 Reply Routes::reply_with(const Answer& answer, const Timing& timing, const Client& client,
@@ -184,16 +226,18 @@ void Routes::watch(ReadCall call, Client& client) {
   make_a_watch(call.timing);
   call.request.channels = client.channels();
   const Watch watch = terminal_.watch(call.request, call.delivery);
-  stream(client, terminal_, call.timing.interval, [&](const Wait& wait) -> std::optional<Reply> {
-    const std::optional<WatchUpdate> update = watch.next(wait);
-    if (!update) return {};
-    if (!update->answer) return Reply{forms::to_json(update->progress)};
-    Reply reply = reply_with(*update->answer, call.timing, client, update->changes_only);
-    const std::optional<Progress> lapse = runtime::lapse_of(update->answer->stamp);
-    if (!lapse) return reply;
-    watch.start_over();
-    return Reply{forms::to_json(*lapse)};
-  });
+  stream(client, terminal_, call.timing.interval,
+         [&](const Wait& wait, std::uint16_t& channels) -> std::optional<Reply> {
+           const std::optional<WatchUpdate> update = watch.next(wait);
+           if (!update) return {};
+           if (!update->answer) return Reply{forms::to_json(update->progress)};
+           channels = update->answer->stamp.basis.channels;
+           Reply reply = reply_with(*update->answer, call.timing, client, update->changes_only);
+           const std::optional<Progress> lapse = runtime::lapse_of(update->answer->stamp);
+           if (!lapse) return reply;
+           watch.start_over();
+           return Reply{forms::to_json(*lapse)};
+         });
 }
 
 std::filesystem::path Routes::layout_folder(const Client& client) const {
@@ -230,17 +274,20 @@ void Routes::watch_value(ValueCall call, Client& client) {
   if (!call.code.empty()) throw InputError("a watch confirms nothing. Use /v1/value");
   valuation::Valuer valuer = valuer_for(call, client);
   std::shared_ptr<const valuation::Portfolio> reviewed;
-  stream(client, terminal_, call.timing.interval, [&](const Wait& wait) -> std::optional<Reply> {
-    const std::optional<valuation::ValuationUpdate> update = valuer.next(wait);
-    if (!update) return {};
-    const auto last = std::exchange(reviewed, update->valuation ? update->valuation->portfolio : nullptr);
-    if (!update->valuation) return Reply{forms::to_json(update->progress)};
-    Reply reply = valuation_reply(*update->valuation, call.timing, client, reviewed != last);
-    const std::optional<Progress> lapse = valuer.lapse_of(*update->valuation);
-    if (!lapse) return reply;
-    reviewed = nullptr;
-    return Reply{forms::to_json(*lapse)};
-  });
+  stream(client, terminal_, call.timing.interval,
+         [&](const Wait& wait, std::uint16_t& channels) -> std::optional<Reply> {
+           const std::optional<valuation::ValuationUpdate> update = valuer.next(wait);
+           if (!update) return {};
+           const auto last =
+               std::exchange(reviewed, update->valuation ? update->valuation->portfolio : nullptr);
+           if (!update->valuation) return Reply{forms::to_json(update->progress)};
+           channels = update->valuation->stamp.basis.channels;
+           Reply reply = valuation_reply(*update->valuation, call.timing, client, reviewed != last);
+           const std::optional<Progress> lapse = valuer.lapse_of(*update->valuation);
+           if (!lapse) return reply;
+           reviewed = nullptr;
+           return Reply{forms::to_json(*lapse)};
+         });
 }
 
 }  // namespace kestrel::http

@@ -22,10 +22,14 @@ class Routes {
   [[nodiscard]] std::string metrics(const std::string& token = "") const;
 
  private:
+  /// Many large bodies at once would keep every other thread from the allocator.
+  ReadCall parse_in_turn(const HttpRequest& request);
   /// Counts as an open call while it lives. Throws HttpRefusal if too many are open.
   std::shared_ptr<void> take_slot();
   /// Counts an answer's memory while it lives. Throws HttpRefusal if large answers take too much already.
   std::shared_ptr<void> lease_for(const Answer& answer);
+  /// The same for what a valuation or a watch holds.
+  std::shared_ptr<void> lease_for_work(std::size_t bytes);
   /// The answer counts until the reply has been sent.
   Reply reply_with(const Answer& answer, const Timing& timing, const Client& client,
                    bool changes_only = false);
@@ -47,8 +51,10 @@ class Routes {
   LayoutFolders layouts_;
   std::shared_ptr<Tokens> tokens_;
   HeldSnapshots snapshots_;
+  std::mutex parsing_;
   std::atomic<std::size_t> open_calls_ = 0;
   std::atomic<std::size_t> answer_bytes_ = 0;
+  std::atomic<std::size_t> work_bytes_ = 0;
 };
 
 }  // namespace kestrel::http

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <condition_variable>
 #include <mutex>
 #include <optional>
 #include <thread>
@@ -55,10 +56,15 @@ class AnswerOrder {
   }
 
   /// Whether the answers that the last reservation held back have had time to leave.
-  [[nodiscard]] bool may_reserve() const { return Wait::Clock::now() >= reserved_until_ + kTurnOfOthers; }
+  [[nodiscard]] bool may_reserve() const {
+    return Wait::Clock::now() >=
+           reserved_until_ + std::max<Wait::Clock::duration>(
+                                 kTurnOfOthers, lent_ ? reserved_until_ - *lent_ : Wait::Clock::duration());
+  }
   /// Asks other threads to hold their answers back, so that a function that was overtaken can finish.
   void reserve(Wait::Clock::duration span) {
     holder_ = std::this_thread::get_id();
+    lent_.reset();
     reserved_until_ = Wait::Clock::now() + span;
   }
   /// Whether this thread had a reservation.
@@ -67,6 +73,34 @@ class AnswerOrder {
     holder_ = {};
     reserved_until_ = Wait::Clock::now();
     return true;
+  }
+  /// Reserves for another program, and names that loan. The others' turn is then as long as it has lasted.
+  using Loan = Wait::Clock::time_point;
+  Loan lend(Wait::Clock::duration span) {
+    reserve(span);
+    return lent_.emplace(Wait::Clock::now());
+  }
+  /// From now on this thread is held back too.
+  void hand_over() {
+    if (holder_ == std::this_thread::get_id()) holder_ = {};
+  }
+  void recall(Loan loan) {
+    if (lent_ == loan) reserved_until_ = std::min(reserved_until_, Wait::Clock::now());
+    recalled_.notify_all();
+  }
+  /// Tries again after a loan that has held an attempt back, so that a caller who only polls does not fail
+  /// through another program. It takes the lock itself.
+  auto past_any_loan(const auto& attempt) {
+    auto outcome = attempt();
+    if (const auto* progress = std::get_if<Progress>(&outcome);
+        progress == nullptr || progress->cause != Cause::kContended)
+      return outcome;
+    Lock held = lock();
+    if (!lent_) return outcome;
+    const Wait::Clock::time_point until = reserved_until_;
+    recalled_.wait_until(held, until, [&] { return reserved_until_ != until; });
+    held.unlock();
+    return attempt();
   }
   [[nodiscard]] bool reserved_by_another() const {
     return holder_ != std::this_thread::get_id() && Wait::Clock::now() < reserved_until_;
@@ -81,6 +115,8 @@ class AnswerOrder {
   Position latest_;
   std::thread::id holder_;
   Wait::Clock::time_point reserved_until_;
+  std::optional<Loan> lent_;
+  std::condition_variable recalled_;
 };
 
 inline Progress contended() {

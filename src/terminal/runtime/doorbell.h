@@ -19,6 +19,7 @@ class Doorbell {
   int descriptor();
   /// Call once the news has been taken.
   void answered();
+  void await_news(const Wait& wait) const { await_news_(wait); }
 
  private:
   void attend(const std::stop_token& stop);

@@ -2,6 +2,7 @@
 // in.
 #pragma once
 
+#include "terminal/runtime/departures.h"
 #include "terminal/runtime/doorbell.h"
 #include "terminal/runtime/enclosing_wait.h"
 #include "terminal/runtime/owning_process.h"
@@ -23,19 +24,28 @@ struct Watch::Inner {
   /// Whether the cache had no room for it. A read would tell too, but its answer would put every earlier
   /// version out of reach of new snapshots.
   virtual bool is_refused() = 0;
+  virtual void start_over() { news.start_over(); }
 
   runtime::WatchNews news;
+  std::shared_ptr<runtime::Departures> departures;  ///< Set for one that a Watch holds.
 };
 
 struct Snapshot::Inner {
   virtual ~Inner() = default;
+  static Inner& of(const Snapshot& snapshot) { return *snapshot.inner_; }
 
   /// The snapshot outlives the result. After Unavailable, that may be called again.
   virtual runtime::BegunRead begin(core::Query query) = 0;
   /// For one that has aborted: whether records that the next try would lack are still coming in.
   virtual bool retry_should_wait() = 0;
 
+  /// For one that a Snapshot holds.
+  Answer give(const runtime::BegunRead& read, const Wait& wait) {
+    return departures->in_turn(true, wait, [&] { return enclosing.give(read, wait); });
+  }
+
   runtime::EnclosingWait enclosing;
+  std::shared_ptr<runtime::Departures> departures;
 };
 
 struct EventStream::Inner {
@@ -55,13 +65,19 @@ struct Terminal::Inner {
   virtual FeedInfo feed(const Wait& wait) = 0;
   virtual TerminalStatus status() = 0;
   virtual std::shared_ptr<EventStream::Inner> events() = 0;
+  /// Whether another program has a snapshot in this process whose time is in that span.
+  virtual bool hosts_pin_within(Timestamp /*from*/, Timestamp /*until*/) { return false; }
   /// What its callers sleep on.
   virtual runtime::Notifier& notifier() = 0;
 
+  /// One that a Snapshot may hold.
+  std::shared_ptr<Snapshot::Inner> pin_for_caller(core::PinStart start);
   void with_snapshot(const std::function<void(const Snapshot&)>& function, const Wait& wait);
 
   std::filesystem::path file;  ///< The terminal file, as an absolute path.
   runtime::OwningProcess process;
+  std::shared_ptr<runtime::Departures> departures =
+      runtime::for_this_process(std::make_shared<runtime::Departures>());
 };
 
 }  // namespace kestrel

@@ -78,7 +78,10 @@ std::optional<Intake::NextTurn> Intake::take_turn() {
 bool Intake::is_fresh() const { return os::local_now() - finished_.load() < kFresh; }
 
 void Intake::take_reports() {
-  if (is_fresh()) return;
+  if (!is_fresh()) take_reports_anew();
+}
+
+void Intake::take_reports_anew() {
   const Instant asked = os::local_now();
   ++callers_waiting_;
   const std::unique_lock lock(mutex_, kLongestQueueing);

@@ -35,6 +35,8 @@ class Intake {
   std::optional<NextTurn> take_turn();
   /// Takes in the reports that have arrived, unless that has only just been done.
   void take_reports();
+  /// The same, however lately that was done.
+  void take_reports_anew();
 
   /// Packets lost on this machine.
   [[nodiscard]] std::uint64_t losses() const { return losses_; }

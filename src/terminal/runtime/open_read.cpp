@@ -46,14 +46,15 @@ Answer OpenRead::give(const Wait& wait) const {
 
 Answer OpenRead::give(const Wait& wait, AnswerOrder::Lock& leaving) const {
   bool quick = quick_;
-  return Waiter(state_.notifier, wait).until([&] {
+  const auto try_once = [&] {
     // Any news wakes all the reads that are waiting for the air.
     const Precedence::Step step(state_.precedence, std::exchange(quick, false));
     AnswerOrder::Lock lock = pinned_ ? AnswerOrder::Lock() : state_.order.lock();
     Attempt<Answer> attempt = pinned_ ? try_to_give_pinned(lock) : try_to_give();
     if (std::holds_alternative<Answer>(attempt)) leaving = std::move(lock);
     return attempt;
-  });
+  };
+  return Waiter(state_.notifier, wait).until([&] { return state_.order.past_any_loan(try_once); });
 }
 
 Attempt<Answer> OpenRead::take(Taken& taken) const {

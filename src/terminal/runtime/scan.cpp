@@ -35,11 +35,13 @@ Scan Snapshot::scan_all(Request request) const {
   request.limit = kFirstPieceRecords;
   core::Query query = runtime::to_query(request);
   query.piece = query.flat = true;
-  return Scan(std::make_shared<Scan::Inner>(Scan::Inner{inner_, std::move(query), request.flat}));
+  return Scan(runtime::for_this_process(
+      std::make_shared<Scan::Inner>(Scan::Inner{inner_, std::move(query), request.flat})));
 }
 
 Scan Scan::rest() const {
-  return Scan(std::make_shared<Inner>(Inner{inner_->snapshot, inner_->query, inner_->flat}));
+  return Scan(runtime::for_this_process(
+      std::make_shared<Inner>(Inner{inner_->snapshot, inner_->query, inner_->flat})));
 }
 
 std::optional<Answer> Scan::next(const Wait& wait) {
@@ -47,7 +49,7 @@ std::optional<Answer> Scan::next(const Wait& wait) {
   if (!query) return std::nullopt;
   if (opening.valid()) read = opening.get();
   if (!read) read = snapshot->begin(*query);
-  Answer piece = snapshot->enclosing.give(read, wait);
+  Answer piece = snapshot->give(read, wait);
   if (piece.more) {
     query->after = piece.table.key(piece.table.rows() - 1);
     query->limit = records_in_piece(piece.table);

@@ -15,6 +15,11 @@ SocketSource::SocketSource(std::vector<config::TerminalLine> lines, const std::a
   for (const ChannelIndex channel : wanted_.load()) join(channel);
 }
 
+void SocketSource::add(Join join) {
+  for (const int socket : join.sockets.descriptors()) kept_.push_back(os::keep_from_children(socket));
+  joins_.push_back(std::move(join));
+}
+
 void SocketSource::join(ChannelIndex channel) {
   joined_.add(channel);
   std::vector<std::uint8_t> carriers;
@@ -24,8 +29,7 @@ void SocketSource::join(ChannelIndex channel) {
     carriers.push_back(static_cast<std::uint8_t>(number));
     if (!config::is_multicast(line.address.host) && std::ranges::count(joins_, number, &Join::line) > 0)
       continue;
-    joins_.push_back(
-        {{config::listen_settings(config::channel_line(line, channel)), wire::is_for_second_port},
+    add({{config::listen_settings(config::channel_line(line, channel)), wire::is_for_second_port},
          carriers.back()});
   }
   if (carriers.size() == 2) pairs_[channel].lines = {carriers[0], carriers[1]};
@@ -35,8 +39,7 @@ void SocketSource::join_keys() {
   for (std::size_t number = 0; number < lines_.size(); ++number) {
     if (!config::is_multicast(lines_[number].address.host)) continue;
     const config::Line keys = config::channel_line(lines_[number], kKeysChannel);
-    joins_.push_back(
-        {{config::listen_settings(keys), wire::is_for_second_port}, static_cast<std::uint8_t>(number), true});
+    add({{config::listen_settings(keys), wire::is_for_second_port}, static_cast<std::uint8_t>(number), true});
   }
 }
 

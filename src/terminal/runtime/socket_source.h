@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/config/terminal_config.h"
+#include "base/os/forks.h"
 #include "base/os/line_receiver.h"
 #include "kestrel/packet_source.h"
 #include "terminal/runtime/line_aligner.h"
@@ -54,6 +55,7 @@ class SocketSource final : public PacketSource {
     }
   };
 
+  void add(Join join);
   void join(ChannelIndex channel);
   void join_added_channels();
   void take(const Packet& packet, const PacketSink& sink);
@@ -64,6 +66,7 @@ class SocketSource final : public PacketSource {
   const std::atomic<ChannelSet>& wanted_;
   ChannelSet joined_;
   std::vector<Join> joins_;
+  std::vector<os::KeptFromChildren> kept_;
   std::vector<std::string> failed_joins_;
   std::map<ChannelIndex, Pair> pairs_;
   SilenceWarnings& silence_;

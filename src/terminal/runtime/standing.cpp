@@ -18,8 +18,18 @@ std::optional<Progress> lapse_of(const Stamp& stamp) {
   return Progress{Readiness::kStale, Cause::kNoTerminal, "the terminal that gave the answer has ended"};
 }
 
-bool LastCheck::passes(const Stamp& stamp) {
-  const std::optional<Progress> lapse = lapse_of(stamp);
+bool is_any_stale(const TerminalStatus& status, std::uint16_t channels) {
+  if (channels == 0) return status.progress.readiness == Readiness::kStale;
+  bool is_stale = false;
+  for (const ChannelIndex index : ChannelSet::from_bits(channels)) {
+    const std::optional<Progress> own =
+        index < status.channels.size() ? status.channels[index].progress : std::nullopt;
+    is_stale = is_stale || own.value_or(status.progress).readiness == Readiness::kStale;
+  }
+  return is_stale;
+}
+
+bool LastCheck::passes(const std::optional<Progress>& lapse) {
   if (lapse && std::exchange(was_late_, Wait::Clock::now() >= wait_.deadline)) throw Unavailable(*lapse);
   return !lapse;
 }

@@ -30,6 +30,9 @@ std::optional<Progress> lapse_of(const Stamp& stamp, const Standing& standing);
 /// The same at this moment, by the word of the terminal that gave it. Throws Cancelled if that is closed.
 std::optional<Progress> lapse_of(const Stamp& stamp);
 
+/// Whether one of the channels of a Basis is stale.
+bool is_any_stale(const TerminalStatus& status, std::uint16_t channels);
+
 /// For a call that makes its result afresh for as long as that has lapsed by the time it is ready.
 class LastCheck {
  public:
@@ -37,7 +40,8 @@ class LastCheck {
   explicit LastCheck(const Wait& wait) : wait_(wait) {}
 
   /// Past the deadline it allows one more try, and then throws Unavailable.
-  bool passes(const Stamp& stamp);
+  bool passes(const Stamp& stamp) { return passes(lapse_of(stamp)); }
+  bool passes(const std::optional<Progress>& lapse);
 
  private:
   const Wait& wait_;

@@ -59,7 +59,7 @@ core::Remembered read_floor(const std::filesystem::path& path) {
   return remembered;
 }
 
-bool is_at(const os::Descriptor& opened, const std::filesystem::path& path) {
+bool is_at(const os::UninheritedDescriptor& opened, const std::filesystem::path& path) {
   struct stat held {};
   struct stat there {};
   return fstat(opened.get(), &held) == 0 && stat(path.c_str(), &there) == 0 && held.st_dev == there.st_dev &&
@@ -76,7 +76,7 @@ StateFolder::StateFolder(const std::filesystem::path& folder, FeedId feed)
   occupy();
 }
 
-// Closing would leave the lock with any child that the program has forked.
+// Closing would leave the lock with a child that is just being started.
 StateFolder::~StateFolder() { flock(lock_.get(), LOCK_UN); }
 
 void StateFolder::occupy() {
@@ -84,7 +84,7 @@ void StateFolder::occupy() {
   if (is_at(lock_, folder_)) return;
   os::make_folder(folder_);
   try {
-    lock_ = os::lock_folder(folder_);
+    lock_ = os::UninheritedDescriptor(os::lock_folder(folder_));
   } catch (const InputError& error) {
     throw InputError(fmt::format(
         "{}. Give each terminal its own state folder, or share one `kestrel terminal`", error.what()));

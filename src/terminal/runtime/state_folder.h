@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "base/os/checked_file.h"
+#include "base/os/forks.h"
 #include "terminal/core/terminal_core.h"
 
 namespace kestrel::runtime {
@@ -43,7 +44,7 @@ class StateFolder {
 
   std::filesystem::path folder_;  ///< Absolute, since the program may change its working directory.
   std::mutex occupying_;          ///< Guards `lock_`.
-  os::Descriptor lock_;
+  os::UninheritedDescriptor lock_;
   std::filesystem::path floor_file_;
   std::filesystem::path cache_file_;
   std::filesystem::path learnt_file_;

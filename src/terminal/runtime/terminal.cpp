@@ -21,19 +21,18 @@ void await_next_try(runtime::Notifier& notifier, Snapshot::Inner& aborted, Wait:
   });
 }
 
-/// For a forked child, where the terminal's end would shut the parent's connections and write to its folder.
-void keep_for_ever(std::shared_ptr<Terminal::Inner> inherited) {
-  static std::mutex mutex;
-  static auto* const kKept = new std::vector<std::shared_ptr<Terminal::Inner>>();
-  const std::lock_guard lock(mutex);
-  kKept->push_back(std::move(inherited));
-}
-
 }  // namespace
+
+std::shared_ptr<Snapshot::Inner> Terminal::Inner::pin_for_caller(core::PinStart start) {
+  process.refuse_others();
+  std::shared_ptr<Snapshot::Inner> snapshot = runtime::for_this_process(pin(start));
+  snapshot->departures = departures;
+  return snapshot;
+}
 
 void Terminal::Inner::with_snapshot(const std::function<void(const Snapshot&)>& function, const Wait& wait) {
   for (;;) {
-    const std::shared_ptr<Snapshot::Inner> snapshot = pin(kAtFirstAnswer);
+    const std::shared_ptr<Snapshot::Inner> snapshot = pin_for_caller(kAtFirstAnswer);
     try {
       const runtime::EnclosingWait::Scope bounded(snapshot->enclosing, wait);
       return function(Snapshot(snapshot));
@@ -50,7 +49,7 @@ Terminal::~Terminal() {
   if (inner_->process.is_this_one()) {
     inner_->close();
   } else {
-    keep_for_ever(std::move(inner_));
+    runtime::keep_for_ever(std::move(inner_));
   }
 }
 
@@ -59,10 +58,12 @@ void Terminal::close() {
 }
 
 Answer Terminal::read(const Request& request, const Wait& wait) {
-  return inner_->read(runtime::to_query(request), wait);
+  return inner_->departures->in_turn(false, wait,
+                                     [&] { return inner_->read(runtime::to_query(request), wait); });
 }
 
 std::vector<KeyHandle> Terminal::resolve(std::vector<std::string> keys, const Wait& wait) {
+  inner_->process.refuse_others();
   Answer answer = inner_->read(
       {.keys = keys, .fields = std::vector<std::string>(), .wants_places = true, .flat = true}, wait);
   answer.places.resize(keys.size());
@@ -73,18 +74,21 @@ std::vector<KeyHandle> Terminal::resolve(std::vector<std::string> keys, const Wa
 }
 
 Scan Terminal::scan_all(Request request) {
-  return Snapshot(inner_->pin(kAtFirstAnswer)).scan_all(std::move(request));
+  return Snapshot(inner_->pin_for_caller(kAtFirstAnswer)).scan_all(std::move(request));
 }
 
 Stamp Terminal::transact(const std::function<void(Transaction&)>& function, const Wait& wait) {
-  return inner_->transact(function, wait);
+  return inner_->departures->in_turn(false, wait, [&] { return inner_->transact(function, wait); });
 }
 
 Watch Terminal::watch(const Request& request, Delivery delivery) {
-  return Watch(inner_->watch(request, delivery));
+  inner_->process.refuse_others();
+  std::shared_ptr<Watch::Inner> watch = runtime::for_this_process(inner_->watch(request, delivery));
+  watch->departures = inner_->departures;
+  return Watch(std::move(watch));
 }
 
-Snapshot Terminal::pin(std::optional<Timestamp> time) { return Snapshot(inner_->pin({time})); }
+Snapshot Terminal::pin(std::optional<Timestamp> time) { return Snapshot(inner_->pin_for_caller({time})); }
 
 void Terminal::with_snapshot(const std::function<void(const Snapshot&)>& function, const Wait& wait) {
   inner_->with_snapshot(function, wait);
@@ -96,27 +100,48 @@ TerminalStatus Terminal::status() const { return inner_->status(); }
 
 EventStream Terminal::events() { return EventStream(inner_->events()); }
 
-Answer Watch::read(const Wait& wait) const { return inner_->read(wait); }
+Answer Watch::read(const Wait& wait) const {
+  return inner_->departures->in_turn(false, wait, [&] { return inner_->read(wait); });
+}
 
 [[gnu::hot]] const Answer& Watch::read_into(AnswerBuffer& buffer, const Wait& wait) const {
-  if (!wait.stop.stop_requested() && inner_->copy_into(buffer.answer_, buffer.edition_))
-    return buffer.answer_;
-  buffer.edition_ = 0;
-  return buffer.answer_ = inner_->read(wait);
+  return inner_->departures->in_turn(false, wait, [&]() -> Answer& {
+    if (!wait.stop.stop_requested() && inner_->copy_into(buffer.answer_, buffer.edition_))
+      return buffer.answer_;
+    buffer.edition_ = 0;
+    return buffer.answer_ = inner_->read(wait);
+  });
 }
 
 std::optional<WatchUpdate> Watch::next(const Wait& wait) const {
+  inner_->departures->give_up_place();
   std::optional<WatchUpdate> update = inner_->next(wait);
   inner_->doorbell().answered();
-  return update;
+  if (!update || !update->answer) return update;
+  try {
+    if (inner_->departures->passes_at_once(update->answer->stamp, false, wait)) return update;
+  } catch (const Unavailable&) {
+    start_over();
+    return std::nullopt;
+  } catch (const Cancelled&) {
+    start_over();
+    throw;
+  }
+  const std::optional<Progress> lapse = runtime::lapse_of(update->answer->stamp);
+  if (!lapse) return update;
+  start_over();
+  return WatchUpdate{*lapse};
 }
 
-void Watch::start_over() const { inner_->news.start_over(); }
+void Watch::start_over() const {
+  inner_->departures->give_up_place();
+  inner_->start_over();
+}
 
 int Watch::descriptor() const { return inner_->doorbell().descriptor(); }
 
 Answer Snapshot::read(const Request& request, const Wait& wait) const {
-  return inner_->enclosing.give(inner_->begin(runtime::to_query(request)), wait);
+  return inner_->give(inner_->begin(runtime::to_query(request)), wait);
 }
 
 std::vector<TerminalEvent> EventStream::next(const Wait& wait) { return inner_->next(wait); }

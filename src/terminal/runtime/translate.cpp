@@ -7,15 +7,15 @@ namespace kestrel::runtime {
 namespace {
 
 /// The bound past a prefix has 1 added to its last byte, which may spoil its UTF-8. No key lies between it
-/// and the text whose last character is the next.
-std::string as_valid_text(std::string bound) {
+/// and the text whose last character is the next. Gives nothing if the bound is past every text.
+std::optional<std::string> as_valid_text(std::string bound) {
   using boost::locale::conv::utf_to_utf;
   if (utf_to_utf<char>(bound) == bound) return bound;
   std::string prefix = bound;
   --prefix.back();
   std::u32string characters = utf_to_utf<char32_t>(prefix);
   characters.erase(characters.find_last_not_of(U'\U0010FFFF') + 1);
-  if (characters.empty()) return bound;
+  if (characters.empty()) return utf_to_utf<char>(prefix) == prefix ? std::nullopt : std::optional(bound);
   characters.back() = characters.back() == U'\uD7FF' ? U'\uE000' : characters.back() + 1;
   return utf_to_utf<char>(characters);
 }
@@ -201,8 +201,10 @@ Answer to_answer(core::CoreAnswer&& answer, const std::optional<std::string>& pr
   for (const FieldIndex field : answer.fields) out.fields.push_back(describe(*answer.schema, groups, field));
   out.more = answer.more;
   for (const KeyRun& run : answer.left_out) {
-    out.left_out.push_back({std::string(answer.schema->channels.name(run.channel)),
-                            as_valid_text(run.range.lower), as_valid_text(run.range.upper.value_or("")),
+    const std::optional<std::string> start = as_valid_text(run.range.lower);
+    if (!start) continue;
+    out.left_out.push_back({std::string(answer.schema->channels.name(run.channel)), *start,
+                            as_valid_text(run.range.upper.value_or("")).value_or(""),
                             answer.barred.has(run.channel) ? KeyStatus::kNotEntitled : KeyStatus::kNotHeard});
   }
   out.route = static_cast<Route>(answer.route);

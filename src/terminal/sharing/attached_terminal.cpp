@@ -43,7 +43,7 @@ Answer read_from_host(Attachment& attachment, ReadCall& call, bool pinned, const
   });
 }
 
-class AttachedSnapshot final : public Snapshot::Inner {
+class AttachedSnapshot final : public TransactionSnapshot {
  public:
   AttachedSnapshot(std::shared_ptr<Attachment> attachment, core::PinStart start)
       : attachment_(std::move(attachment)), start_(start), floor_(attachment_->order().latest()) {
@@ -51,8 +51,20 @@ class AttachedSnapshot final : public Snapshot::Inner {
     find_link(id);
   }
 
+  void hold_others_back(Duration span) override { hold_ = span; }
+
+  bool is_latest(const Stamp& stamp, const Wait& wait) override {
+    return runtime::Waiter(attachment_->notifier, wait).until([&]() -> Attempt<bool> {
+      ObjectId id = 0;
+      const auto link = find_link(id);
+      if (const auto* progress = std::get_if<Progress>(&link)) return *progress;
+      return std::get<0>(link)->call(FinishCall{stamp}, wait);
+    });
+  }
+
   runtime::BegunRead begin(core::Query query) override {
-    return [this, call = ReadCall{.query = std::move(query)}](const Wait& wait) mutable {
+    return [this, call = ReadCall{.query = std::move(query), .hold = hold_.exchange({})}](
+               const Wait& wait) mutable {
       Answer answer = read_from_host(
           *attachment_, call, true, wait, [&] { return find_link(call.snapshot); },
           [&](const Stamp& stamp) { return keeps_order(stamp, call.snapshot); });
@@ -106,6 +118,7 @@ class AttachedSnapshot final : public Snapshot::Inner {
   std::shared_ptr<Attachment> attachment_;
   core::PinStart start_;
   runtime::Position floor_;  ///< The latest that this program had been given when the snapshot was made.
+  std::atomic<Duration> hold_{};
   std::mutex mutex_;
   std::unique_ptr<HostedObject> hosted_;
   std::optional<runtime::Position> version_;  ///< Of its answers so far.
@@ -202,6 +215,10 @@ class AttachedTerminal final : public Terminal::Inner {
     return std::make_shared<AttachedEvents>(attachment_);
   }
 
+  bool hosts_pin_within(Timestamp from, Timestamp until) override {
+    return attachment_->hosts_pin_within(from, until);
+  }
+
   runtime::Notifier& notifier() override { return attachment_->notifier; }
 
  private:
@@ -214,7 +231,6 @@ class AttachedTerminal final : public Terminal::Inner {
 }  // namespace
 
 std::shared_ptr<Terminal::Inner> attach_terminal(std::shared_ptr<Attachment> attachment) {
-  attachment->link();  // So that it knows what kind of host it had, should that go before the first call.
   return std::make_shared<AttachedTerminal>(std::move(attachment));
 }
 

@@ -6,6 +6,9 @@ namespace kestrel::sharing {
 namespace {
 
 constexpr int kMostOvertakings = 8;
+constexpr std::size_t kMostWatchedSteps = 64;
+
+using Watches = std::vector<std::shared_ptr<Watch::Inner>>;
 
 /// Unwinds the function. Not a std::exception, so that its own handlers let it by.
 struct RunEnded {};
@@ -26,8 +29,10 @@ class SnapshotRun final : public Transaction {
     throw RunEnded{};
   }
 
-  /// Throws what ended a read, whatever the function made of that.
-  Stamp run(const std::function<void(Transaction&)>& function) {
+  /// Gives nothing if it was overtaken. Throws what ended a read, whatever the function made of that.
+  std::optional<Stamp> run(const std::function<void(Transaction&)>& function, Duration hold) {
+    auto& hosted = dynamic_cast<TransactionSnapshot&>(Snapshot::Inner::of(snapshot_));
+    hosted.hold_others_back(hold);
     try {
       function(*this);
     } catch (const RunEnded&) {
@@ -41,8 +46,26 @@ class SnapshotRun final : public Transaction {
       steps_.push_back({nothing, snapshot_.read(nothing, wait_)});
     }
     for (runtime::LastCheck check(wait_);;) {
-      if (Stamp stamp = renewed_stamp(); check.passes(stamp)) return stamp;
+      Stamp stamp = renewed_stamp();
+      stamp.given = BootClock::now();
+      if (!hosted.is_latest(stamp, wait_)) return std::nullopt;
+      stamp.age = BootClock::now() - stamp.basis.born;
+      if (check.passes(stamp)) return stamp;
     }
+  }
+
+  /// While they live, the next run need not wait for the air again. It would be overtaken meanwhile.
+  [[nodiscard]] Watches watch_steps(Terminal::Inner& terminal) const {
+    Watches watches;
+    try {
+      for (const Step& step : steps_) {
+        if (watches.size() < kMostWatchedSteps)
+          watches.push_back(terminal.watch(step.request, Delivery::kWhole));
+      }
+    } catch (const Refused&) {
+      return watches;  // The cache has no room for more.
+    }
+    return watches;
   }
 
  private:
@@ -67,7 +90,6 @@ class SnapshotRun final : public Transaction {
       runtime::add_cautions(answer.stamp, stamp);
       stamp.basis.channels |= answer.stamp.basis.channels;
     }
-    stamp.age = BootClock::now() - stamp.basis.born;
     return stamp;
   }
 
@@ -82,24 +104,35 @@ class SnapshotRun final : public Transaction {
 
 Stamp transact_attached(Terminal::Inner& terminal, Attachment& attachment,
                         const std::function<void(Transaction&)>& function, const Wait& wait) {
-  const std::shared_ptr<void> reservation(&attachment, [](Attachment* held) { held->release(); });
+  Watches kept;
+  Duration hold{};
+  bool has_collected = false;
+  Wait noting = wait;
+  noting.on_progress = [&](const Progress& progress) {
+    has_collected = has_collected || progress.cause == Cause::kCollecting;
+    if (wait.on_progress) wait.on_progress(progress);
+  };
   for (int overtakings = 1;; ++overtakings) {
     const Instant begun = os::local_now();
-    Stamp stamp;
+    std::optional<Stamp> stamp;
+    const auto run_once = [&](const Snapshot& snapshot) {
+      SnapshotRun run(snapshot, noting);
+      stamp = run.run(function, hold);
+      if (const auto lock = attachment.order().lock(); stamp && !attachment.order().admit(*stamp))
+        stamp.reset();
+      if (!stamp && has_collected) kept = run.watch_steps(terminal);
+    };
     try {
-      terminal.with_snapshot(
-          [&](const Snapshot& snapshot) { stamp = SnapshotRun(snapshot, wait).run(function); }, wait);
+      terminal.with_snapshot(run_once, wait);
     } catch (const Aborted& aborted) {
       throw Unavailable({Readiness::kWaiting, Cause::kCollecting, aborted.what()});
     }
-    if (const auto lock = attachment.order().lock(); attachment.order().admit(stamp)) return stamp;
-    if (overtakings == kMostOvertakings || Wait::Clock::now() >= wait.deadline) {
-      throw Unavailable(
-          {Readiness::kWaiting, Cause::kContended,
-           "this program's other calls keep returning later versions first: use with_snapshot"});
+    if (stamp) return *stamp;
+    if (overtakings == kMostOvertakings || (overtakings > 1 && Wait::Clock::now() >= wait.deadline)) {
+      throw Unavailable({Readiness::kWaiting, Cause::kContended,
+                         "other calls keep returning later versions first: use with_snapshot"});
     }
-    attachment.release();
-    attachment.reserve_for(os::local_now() - begun, wait.deadline);
+    hold = std::max<Duration>(2 * (os::local_now() - begun), kHeartbeat);
   }
 }
 

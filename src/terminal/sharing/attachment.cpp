@@ -39,7 +39,7 @@ runtime::Attempt<std::shared_ptr<Link>> Attachment::link() {
   if (link_ && !link_->is_lost()) return link_;
   if (const std::shared_ptr<Link> lost = std::exchange(link_, nullptr)) {
     lost->close();
-    takes_over_at_ = lost->is_to_daemon() ? os::local_now() + kDaemonsLeave : Instant();
+    takes_over_at_ = lost->is_to_daemon() ? lost->bulletin().alive_at.load() + kDaemonsLeave : Instant();
   }
   const std::string obstacle = knock_ || find_host() ? "" : consider_taking_over();
   if (!knock_) return no_terminal("no terminal of this feed runs on this machine" + obstacle);
@@ -71,6 +71,11 @@ bool Attachment::stand_in() {
   start_stand_in();
   if (!find_host()) stand_in_.reset();
   return stand_in_ != nullptr;
+}
+
+bool Attachment::hosts_pin_within(Timestamp from, Timestamp until) {
+  const std::lock_guard lock(mutex_);
+  return stand_in_ && stand_in_->hosts_pin_within(from, until);
 }
 
 void Attachment::start_stand_in() {

@@ -43,6 +43,8 @@ class Attachment {
   /// The same, after starting a stand-in. That is a terminal in this process which ends when a daemon comes.
   /// Throws FolderTaken.
   bool stand_in();
+  /// As for a terminal, of its stand-in.
+  bool hosts_pin_within(Timestamp from, Timestamp until);
   /// Looks for another host if the last one has gone. Throws Cancelled once it is closed.
   runtime::Attempt<std::shared_ptr<Link>> link();
   void close();
@@ -56,10 +58,6 @@ class Attachment {
   /// One try at that. Gives why the answer may not go.
   std::optional<Progress> let_go(AnswerForm form, const Link& link, Warrant warrant, Answer& answer,
                                  runtime::AnswerOrder::Lock* leaving = nullptr);
-  /// Holds back other threads' answers, so that work of this length is not overtaken again. It gives up at
-  /// the deadline.
-  void reserve_for(Duration taken, Wait::Clock::time_point deadline);
-  void release();
   [[nodiscard]] runtime::AnswerOrder& order() const { return *order_; }
 
   runtime::Notifier notifier;
@@ -71,6 +69,10 @@ class Attachment {
     Instant at;
   };
 
+  /// Holds back other threads' answers, so that work of this length is not overtaken again. It gives up at
+  /// the deadline.
+  void reserve_for(Duration taken, Wait::Clock::time_point deadline);
+  void release();
   /// Gives the end of a sentence that says why it could not, if it tried.
   std::string consider_taking_over();
   void start_stand_in();

@@ -37,7 +37,7 @@ runtime::Attempt<Warranted> HostedWatch::take() {
 runtime::Attempt<LookCall::Result> HostedWatch::look(std::uint64_t guests_board, os::Descriptor& made) {
   const std::lock_guard lock(mutex_);
   wanted_until_ = os::local_now() + kWantedFor;
-  runtime::Attempt<Warranted> attempt = take();
+  runtime::Attempt<Warranted> attempt = state_.order.past_any_loan([this] { return take(); });
   if (auto* progress = std::get_if<Progress>(&attempt)) return std::move(*progress);
   const auto& given = std::get<Warranted>(attempt);
   if (!board_ || guests_board != serial_ || !write_board(*board_, given)) {

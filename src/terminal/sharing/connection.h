@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "base/os/descriptor.h"
+#include "base/os/forks.h"
 #include "terminal/sharing/protocol.h"
 
 namespace kestrel::sharing {
@@ -57,7 +57,7 @@ class Connection {
   void wait_after(ssize_t result, short events, const Patience& patience) const;
   [[nodiscard]] bool poll_for(short events, std::optional<Duration> most) const;
 
-  os::Descriptor socket_;
+  os::UninheritedDescriptor socket_;
 };
 
 }  // namespace kestrel::sharing

@@ -33,11 +33,11 @@ bool is_daemon_expected(const config::TerminalConfig& config) {
 }
 
 // Unlike flock, this kind of lock can be tested without being taken.
-std::optional<os::Descriptor> claim_for_daemon(const config::TerminalConfig& config) {
+std::optional<os::UninheritedDescriptor> claim_for_daemon(const config::TerminalConfig& config) {
   std::optional<os::Descriptor> file = make_claim(config);
   struct flock whole = {.l_type = F_WRLCK};
   if (!file || fcntl(file->get(), F_OFD_SETLK, &whole) != 0) return std::nullopt;
-  return file;
+  return os::UninheritedDescriptor(std::move(*file));
 }
 
 bool is_claimed_by_daemon(const config::TerminalConfig& config) {

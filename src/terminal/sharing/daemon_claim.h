@@ -7,7 +7,7 @@
 #include <optional>
 
 #include "base/config/terminal_config.h"
-#include "base/os/descriptor.h"
+#include "base/os/forks.h"
 
 namespace kestrel::sharing {
 
@@ -16,7 +16,7 @@ void expect_daemon(const config::TerminalConfig& config);
 bool is_daemon_expected(const config::TerminalConfig& config);
 
 /// The claim lasts as long as the result. Gives nothing if another daemon has it, or the file cannot be made.
-std::optional<os::Descriptor> claim_for_daemon(const config::TerminalConfig& config);
+std::optional<os::UninheritedDescriptor> claim_for_daemon(const config::TerminalConfig& config);
 bool is_claimed_by_daemon(const config::TerminalConfig& config);
 
 }  // namespace kestrel::sharing

@@ -6,9 +6,9 @@
 #include <sys/stat.h>
 #include <sys/un.h>
 
-#include <fstream>
 #include <thread>
 
+#include "base/os/socket_owner.h"
 #include "base/record/text.h"
 
 namespace kestrel::sharing {
@@ -47,21 +47,16 @@ ino_t file_of(const Door& door) {
   return lstat((door.folder / door.name).c_str(), &status) == 0 ? status.st_ino : 0;
 }
 
-/// In a user namespace, the kernel gives one number to every user that has no mapping there.
-bool may_be_anybody(uid_t user) {
-  uid_t overflow = 65534;
-  std::ifstream("/proc/sys/kernel/overflowuid") >> overflow;
-  if (user != overflow) return false;
-  uid_t inside = 0;
-  uid_t outside = 0;
-  uid_t mapped = 0;
-  std::ifstream("/proc/self/uid_map") >> inside >> outside >> mapped;
-  return mapped != std::numeric_limits<uid_t>::max();
-}
-
 std::string door_name(const config::TerminalConfig& config) {
   return fmt::format("{:016x}-{}-{:08x}.socket", config.feed, to_hex(as_text(config.root_key).substr(0, 8)),
                      protocol_digest());
+}
+
+Door path_door(const config::TerminalConfig& config, uid_t user) {
+  std::error_code unseen;
+  std::filesystem::path folder = weakly_canonical(config.state_folder, unseen);
+  if (unseen) folder = config.state_folder;
+  return {fmt::format("{}-{:x}", door_name(config), hash_value(folder / "")), {}, user};
 }
 
 }  // namespace
@@ -71,7 +66,7 @@ std::optional<Connection> Door::knock() const try {
   os::Descriptor socket = local_socket();
   if (connect(socket.get(), address.get(), address.size) != 0) return std::nullopt;
   Connection connection(std::move(socket));
-  if (folder.empty() && (connection.peer() != user || may_be_anybody(user))) return std::nullopt;
+  if (folder.empty() && (connection.peer() != user || os::may_be_anybody(user))) return std::nullopt;
   return connection;
 } catch (const std::system_error&) {
   return std::nullopt;
@@ -94,16 +89,34 @@ Door folder_door(const config::TerminalConfig& config) {
 
 Door daemon_door(const config::TerminalConfig& config, uid_t user) { return {door_name(config), {}, user}; }
 
+std::vector<uid_t> trusted_users() {
+  std::vector<uid_t> users = {geteuid()};
+  if (struct stat service{}; stat(kServiceFolder, &service) == 0) users.push_back(service.st_uid);
+  if (geteuid() != 0) users.push_back(0);
+  return users;
+}
+
 std::vector<Door> trusted_daemon_doors(const config::TerminalConfig& config) {
-  std::vector<Door> doors = {daemon_door(config, geteuid())};
-  if (struct stat service{}; stat(kServiceFolder, &service) == 0)
-    doors.push_back(daemon_door(config, service.st_uid));
-  if (geteuid() != 0) doors.push_back(daemon_door(config, 0));
+  std::vector<Door> doors;
+  for (const uid_t user : trusted_users()) doors.push_back(daemon_door(config, user));
   return doors;
 }
 
+std::vector<Door> path_doors(const config::TerminalConfig& config) {
+  std::vector<Door> doors;
+  for (const uid_t user : trusted_users()) doors.push_back(path_door(config, user));
+  return doors;
+}
+
+bool is_any_attended(const std::vector<Door>& doors) {
+  return std::ranges::any_of(doors, [](const Door& door) { return door.knock().has_value(); });
+}
+
 OpenDoors::OpenDoors(const config::TerminalConfig& config, bool is_daemon)
-    : folder_(folder_door(config)), machine_(daemon_door(config, geteuid())), is_daemon_(is_daemon) {
+    : folder_(folder_door(config)),
+      machine_(daemon_door(config, geteuid())),
+      path_(path_door(config, geteuid())),
+      is_daemon_(is_daemon) {
   const bool was_left = unlink((folder_.folder / folder_.name).c_str()) == 0;
   mend();
   // The last host was killed, so its guests may still be reading its boards.
@@ -116,9 +129,9 @@ OpenDoors::~OpenDoors() {
 
 std::string OpenDoors::mend() {
   std::string warning;
-  const auto open = [&](const Door& door, os::Descriptor& socket) {
+  const auto open = [&](const Door& door, os::UninheritedDescriptor& socket) {
     try {
-      socket = door.listen(is_daemon_);
+      socket = os::UninheritedDescriptor(door.listen(is_daemon_));
       return true;
     } catch (const std::system_error& error) {
       warning = fmt::format("other programs may not find this terminal: {}", error.what());
@@ -126,6 +139,7 @@ std::string OpenDoors::mend() {
     }
   };
   if (is_daemon_ && on_machine_.get() < 0) open(machine_, on_machine_);
+  if (is_daemon_ && for_path_.get() < 0) open(path_, for_path_);
   if (file_of(folder_) == 0 && open(folder_, in_folder_)) file_ = file_of(folder_);
   return warning;
 }

@@ -23,8 +23,12 @@ struct Door {
 
 Door folder_door(const config::TerminalConfig& config);
 Door daemon_door(const config::TerminalConfig& config, uid_t user);
-/// Those of the daemons that this user trusts: their own, the packaged service and root's.
+/// Whose daemons this user trusts: their own, the packaged service and root's.
+std::vector<uid_t> trusted_users();
 std::vector<Door> trusted_daemon_doors(const config::TerminalConfig& config);
+/// Those of them that serve this state folder. Unlike the folder's own door, these outlast its deletion.
+std::vector<Door> path_doors(const config::TerminalConfig& config);
+bool is_any_attended(const std::vector<Door>& doors);
 
 /// A host's listening sockets. A socket that cannot be made costs a warning. For one thread at a time.
 class OpenDoors {
@@ -37,17 +41,21 @@ class OpenDoors {
 
   [[nodiscard]] bool is_daemon() const { return is_daemon_; }
   /// One that is not open is negative.
-  [[nodiscard]] std::array<int, 2> sockets() const { return {in_folder_.get(), on_machine_.get()}; }
+  [[nodiscard]] std::array<int, 3> sockets() const {
+    return {in_folder_.get(), on_machine_.get(), for_path_.get()};
+  }
   /// Makes those that are missing, as after the folder was deleted. Gives a warning, or nothing.
   std::string mend();
 
  private:
   Door folder_;
   Door machine_;
+  Door path_;
   bool is_daemon_;
   ino_t file_ = 0;
-  os::Descriptor in_folder_;
-  os::Descriptor on_machine_;
+  os::UninheritedDescriptor in_folder_;
+  os::UninheritedDescriptor on_machine_;
+  os::UninheritedDescriptor for_path_;
 };
 
 }  // namespace kestrel::sharing

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "terminal/runtime/handles.h"
+#include "terminal/sharing/hold.h"
 
 namespace kestrel::sharing {
 
@@ -11,6 +12,8 @@ struct GuestSession {
     Lease lease;
     std::shared_ptr<Snapshot::Inner> snapshot;
     std::shared_ptr<HostedWatch> watch;
+    std::unique_ptr<Hold> hold;
+    std::optional<Timestamp> time;
   };
 
   std::mutex mutex;
@@ -60,8 +63,8 @@ class GuestService {
     if (CallKind(head.kind) == CallKind::kRelease) return;
     wait_.deadline = Wait(decode<Duration>(in)).deadline;
     try {
-      dispatch<ReadCall, PinCall, RetryCall, WatchCall, LookCall, FeedCall, StatusCall, EventsCall>(
-          CallKind(head.kind), in);
+      dispatch<ReadCall, PinCall, RetryCall, WatchCall, LookCall, FeedCall, StatusCall, EventsCall,
+               FinishCall>(CallKind(head.kind), in);
     } catch (const Unavailable& unavailable) {
       reply(ReplyKind::kUnavailable, unavailable.progress());
     } catch (const Aborted& aborted) {
@@ -101,17 +104,49 @@ class GuestService {
     Warranted given{.warrant = {.revocations = premises_.bulletin.editions.revocations}};
     Wait wait = wait_;
     wait.on_progress = [&](const Progress& progress) {
+      if (call.snapshot != 0) set_hold(call.snapshot, nullptr);
       wait_.on_progress(progress);
       given.warrant.revocations = premises_.bulletin.editions.revocations;
     };
-    given.answer = call.snapshot == 0
-                       ? premises_.terminal.read(std::move(query), wait)
-                       : find(call.snapshot, &GuestSession::Object::snapshot)->begin(std::move(query))(wait);
+    given.answer = call.snapshot == 0 ? premises_.terminal.read(std::move(query), wait)
+                                      : read_pinned(std::move(call), wait);
     reply_with(given.answer.table, given);
   }
 
+  Answer read_pinned(ReadCall call, const Wait& wait) {
+    const std::shared_ptr<Snapshot::Inner> snapshot = find(call.snapshot, &GuestSession::Object::snapshot);
+    const runtime::BegunRead read = snapshot->begin(std::move(call.query));
+    if (call.hold <= 0s) return read(wait);
+    runtime::SharedState& state = *premises_.terminal.state();
+    set_hold(call.snapshot, std::make_unique<Hold>(state, call.hold, wait));
+    Answer first = read(wait);
+    const auto lock = state.order.lock();
+    state.order.hand_over();
+    return first;
+  }
+
+  void set_hold(ObjectId snapshot, std::unique_ptr<Hold> hold) {
+    const std::lock_guard lock(session_->mutex);
+    if (const auto found = session_->objects.find(snapshot); found != session_->objects.end())
+      found->second.hold.swap(hold);
+  }
+
+  void answer(const FinishCall& call) {
+    runtime::SharedState& state = *premises_.terminal.state();
+    const Basis& basis = call.stamp.basis;
+    if (!state.channels.load().covers(ChannelSet::from_bits(basis.channels | basis.whole_channels)))
+      throw Broken();
+    if (const std::optional<Progress> hindrance = state.issuer.standing(call.stamp).hindrance)
+      throw Unavailable(*hindrance);
+    reply(ReplyKind::kResult, runtime::position_of(call.stamp) >= state.order.latest());
+  }
+
   void answer(const PinCall& call) {
-    add(call.snapshot, {.lease = lease_for_object(), .snapshot = premises_.terminal.pin(call.start)}, true);
+    add(call.snapshot,
+        {.lease = lease_for_object(),
+         .snapshot = premises_.terminal.pin(call.start),
+         .time = call.start.time},
+        true);
   }
 
   void answer(const RetryCall& call) {
@@ -142,7 +177,13 @@ class GuestService {
 
   void answer(FeedCall) { reply(ReplyKind::kResult, premises_.terminal.feed(wait_)); }
 
-  void answer(StatusCall) { reply(ReplyKind::kResult, premises_.terminal.status()); }
+  void answer(StatusCall) {
+    const TerminalStatus status = premises_.terminal.status();
+    // A silence that the guest is told of must have revoked its answers, which only a drain does.
+    if (status.progress.readiness == Readiness::kStale)
+      premises_.terminal.state()->intake.take_reports_anew();
+    reply(ReplyKind::kResult, status);
+  }
 
   void answer(const EventsCall& call) {
     runtime::OwnEvents stream(premises_.terminal.state());
@@ -231,6 +272,18 @@ std::size_t Premises::guests() {
   const std::lock_guard lock(mutex);
   forget_ended(*this);
   return sessions.size();
+}
+
+bool Premises::hosts_pin_within(Timestamp from, Timestamp until) {
+  const std::lock_guard lock(mutex);
+  return std::ranges::any_of(sessions, [&](const auto& entry) {
+    const std::shared_ptr<GuestSession> session = entry.second.lock();
+    if (!session) return false;
+    const std::lock_guard looking(session->mutex);
+    return std::ranges::any_of(session->objects, [&](const auto& each) {
+      return each.second.time >= from && each.second.time <= until;
+    });
+  });
 }
 
 void serve_guest(Premises& premises, const Connection& connection, const std::stop_token& stop) {

@@ -30,6 +30,7 @@ struct Premises {
   std::map<std::pair<uid_t, std::uint64_t>, std::weak_ptr<GuestSession>> sessions;
 
   [[nodiscard]] std::size_t guests();
+  [[nodiscard]] bool hosts_pin_within(Timestamp from, Timestamp until);
 };
 
 /// Answers calls until the guest hangs up, breaks the protocol or leaves a frame unfinished for 5 s. It holds

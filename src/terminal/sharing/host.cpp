@@ -6,6 +6,7 @@
 
 #include <list>
 
+#include "base/os/descriptor_limit.h"
 #include "base/os/udp_receiver.h"
 #include "terminal/sharing/daemon_claim.h"
 #include "terminal/sharing/doors.h"
@@ -15,12 +16,13 @@ namespace kestrel::sharing {
 namespace {
 
 constexpr Duration kBetweenMendings = 1s;
+constexpr Duration kBetweenSignsOfLife = kBoardLife / 5;
 /// A stand-in saves its cache before it lets go of the folder.
 constexpr Duration kLongestGivingWay = 10s;
 
 /// What a host has before its terminal starts and after that ends, so that guests wait for it meanwhile.
 struct Grounds {
-  std::optional<os::Descriptor> claim;
+  std::optional<os::UninheritedDescriptor> claim;
   std::shared_ptr<runtime::StateFolder> folder;
   std::unique_ptr<OpenDoors> doors;
   os::Descriptor bulletin_file;
@@ -38,6 +40,8 @@ class Doorman {
   void start() { thread_ = std::jthread(std::bind_front(&Doorman::attend, this)); }
   /// Ends every connection.
   void stop() { thread_ = {}; }
+
+  bool hosts_pin_within(Timestamp from, Timestamp until) { return premises_.hosts_pin_within(from, until); }
 
   void describe(TerminalStatus& status) {
     status.readings.push_back(
@@ -60,13 +64,14 @@ class Doorman {
     pthread_setname_np(pthread_self(), "kestrel-host");
     const std::stop_callback on_stop(stop, [this] { eventfd_write(stopping_.get(), 1); });
     for (Instant mended = os::local_now(); !stop.stop_requested();) {
-      const auto [in_folder, on_machine] = grounds_.doors->sockets();
-      std::array<pollfd, 3> polled = {{{in_folder, POLLIN}, {on_machine, POLLIN}, {stopping_.get(), POLLIN}}};
+      const auto [in_folder, on_machine, for_path] = grounds_.doors->sockets();
+      std::array<pollfd, 4> polled = {
+          {{in_folder, POLLIN}, {on_machine, POLLIN}, {for_path, POLLIN}, {stopping_.get(), POLLIN}}};
       poll(polled.data(), polled.size(),
-           static_cast<int>((visits_.empty() ? kBetweenMendings : kHeartbeat) / 1ms));
+           static_cast<int>((visits_.empty() ? kBetweenMendings : kBetweenSignsOfLife) / 1ms));
       premises_.bulletin.alive_at = os::local_now();
       visits_.remove_if([](const Visit& visit) { return visit.ended.load(); });
-      for (const pollfd& door : std::span(polled).first(2)) {
+      for (const pollfd& door : std::span(polled).first(3)) {
         if (door.revents != 0 && !admit(door.fd)) os::pause(stop, kHeartbeat);
       }
       if (os::local_now() < mended + kBetweenMendings) continue;
@@ -84,6 +89,7 @@ class Doorman {
     Connection connection(os::Descriptor(accept4(door, nullptr, nullptr, SOCK_CLOEXEC), "cannot accept"));
     const uid_t user = connection.peer();
     if (!grounds_.doors->is_daemon() && user != geteuid() && user != 0) return true;
+    if (visits_.size() >= os::descriptor_limit() / 2) return true;
     Lease lease = premises_.connections.take(user);
     if (!lease) return true;
     std::list<Visit> one;
@@ -140,6 +146,10 @@ class HostingTerminal final : public runtime::OwnTerminal {
     grounds_.claim.reset();
   }
 
+  bool hosts_pin_within(Timestamp from, Timestamp until) override {
+    return doorman_.hosts_pin_within(from, until);
+  }
+
   TerminalStatus status() override {
     TerminalStatus status = OwnTerminal::status();
     doorman_.describe(status);
@@ -153,7 +163,10 @@ class HostingTerminal final : public runtime::OwnTerminal {
 };
 
 std::shared_ptr<runtime::StateFolder> take_folder(const config::TerminalConfig& config) try {
-  return std::make_shared<runtime::StateFolder>(config.state_folder, config.feed);
+  auto folder = std::make_shared<runtime::StateFolder>(config.state_folder, config.feed);
+  if (is_any_attended(path_doors(config)))
+    throw InputError(config.state_folder.string() + " was deleted, but a daemon still runs on it");
+  return folder;
 } catch (const InputError& error) {
   throw FolderTaken(error.what());
 }
@@ -172,8 +185,8 @@ auto take_by(Instant deadline, const auto& take) {
 
 }  // namespace
 
-std::shared_ptr<Terminal::Inner> run_terminal(const config::TerminalConfig& config,
-                                              const TerminalOptions& options) {
+std::shared_ptr<runtime::OwnTerminal> run_terminal(const config::TerminalConfig& config,
+                                                   const TerminalOptions& options) {
   if (options.sharing == Sharing::kPrivate)
     return std::make_shared<runtime::OwnTerminal>(config, options, take_folder(config),
                                                   std::make_shared<runtime::Editions>());

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/config/terminal_config.h"
-#include "terminal/runtime/inners.h"
+#include "terminal/runtime/own_terminal.h"
 
 namespace kestrel::sharing {
 
@@ -13,7 +13,7 @@ class FolderTaken : public InputError {
 };
 
 /// Throws FolderTaken, or another std::runtime_error.
-std::shared_ptr<Terminal::Inner> run_terminal(const config::TerminalConfig& config,
-                                              const TerminalOptions& options);
+std::shared_ptr<runtime::OwnTerminal> run_terminal(const config::TerminalConfig& config,
+                                                   const TerminalOptions& options);
 
 }  // namespace kestrel::sharing

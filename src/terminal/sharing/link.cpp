@@ -45,7 +45,7 @@ void Link::close() {
   runtime::Standing standing{{}, revoked > stamp.basis.gaps, stamp.max_age, os::local_now()};
   // A host that is paused or dead revokes nothing.
   if (standing.now - runtime::to_instant(stamp.given) > kBoardLife &&
-      (bulletin().is_silent(standing.now) || is_lost()))
+      (standing.now - bulletin().alive_at.load() > kBoardLife || is_lost()))
     standing.hindrance = silent_host();
   return standing;
 }

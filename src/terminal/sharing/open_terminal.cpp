@@ -6,6 +6,7 @@
 #include "terminal/sharing/attached_terminal.h"
 #include "terminal/sharing/daemon_claim.h"
 #include "terminal/sharing/host.h"
+#include "terminal/sharing/yielding_terminal.h"
 
 namespace kestrel {
 namespace sharing {
@@ -16,7 +17,7 @@ constexpr Duration kLongestWithoutDoor = 1s;
 
 Hosts hosts_for(const config::TerminalConfig& config, const TerminalOptions& options) {
   const auto daemon_doors = [config, names_folder = config.names_state_folder || options.state_folder] {
-    return names_folder ? std::vector<Door>() : trusted_daemon_doors(config);
+    return names_folder ? path_doors(config) : trusted_daemon_doors(config);
   };
   Hosts hosts;
   hosts.doors = [config, daemon_doors] {
@@ -25,8 +26,7 @@ Hosts hosts_for(const config::TerminalConfig& config, const TerminalOptions& opt
     return all;
   };
   hosts.has_daemon = [config, daemon_doors] {
-    return is_claimed_by_daemon(config) ||
-           std::ranges::any_of(daemon_doors(), [](const Door& door) { return door.knock().has_value(); });
+    return is_claimed_by_daemon(config) || is_any_attended(daemon_doors());
   };
   hosts.on_daemon_found = [config] { expect_daemon(config); };
   if (options.sharing == Sharing::kAutomatic)
@@ -50,16 +50,17 @@ std::shared_ptr<runtime::AnswerOrder> order_for(const config::TerminalConfig& co
 std::shared_ptr<Terminal::Inner> attach_or_run(const config::TerminalConfig& config,
                                                const TerminalOptions& options) {
   const auto attachment = std::make_shared<Attachment>(hosts_for(config, options), order_for(config));
-  if (options.sharing == Sharing::kAttached) return attach_terminal(attachment);
-  for (const Instant begun = os::local_now(); !attachment->find_host() && !is_claimed_by_daemon(config);
+  for (const Instant begun = os::local_now();
+       options.sharing != Sharing::kAttached && !attachment->find_host() && !is_claimed_by_daemon(config);
        std::this_thread::sleep_for(10ms)) {
     try {
       if (is_daemon_expected(config) && attachment->stand_in()) break;
-      return run_terminal(config, options);
+      return run_yielding_terminal(config, options, attachment);
     } catch (const FolderTaken&) {
       if (os::local_now() - begun > kLongestWithoutDoor) throw;
     }
   }
+  attachment->link();  // So that it knows what kind of host it had, should that go before the first call.
   return attach_terminal(attachment);
 }
 

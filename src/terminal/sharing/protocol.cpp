@@ -18,8 +18,8 @@ constexpr std::uint32_t digest_of_calls() {
 }  // namespace
 
 std::uint32_t protocol_digest() {
-  return digest_of_calls<ReadCall, PinCall, RetryCall, WatchCall, LookCall, FeedCall, StatusCall,
-                         EventsCall>();
+  return digest_of_calls<ReadCall, PinCall, RetryCall, WatchCall, LookCall, FeedCall, StatusCall, EventsCall,
+                         FinishCall>();
 }
 
 std::uint64_t random_secret() {

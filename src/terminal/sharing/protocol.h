@@ -13,9 +13,9 @@ namespace kestrel::sharing {
 using namespace std::chrono_literals;
 
 inline constexpr std::size_t kMostCallBytes = std::size_t{32} << 20U;
-/// How often the host shows that it is alive, and either end looks up from a wait.
+/// How often either end looks up from a wait.
 inline constexpr Duration kHeartbeat = 100ms;
-/// A host that has not shown it for this long is taken for paused.
+/// A host that has shown no sign of life for this long is taken for paused.
 inline constexpr Duration kSilence = 500ms;
 /// How long an answer in shared memory is good for. A paused host cannot see a gap, so this is short.
 inline constexpr Duration kBoardLife = 100ms;
@@ -52,7 +52,8 @@ enum class CallKind : std::uint8_t {
   kLook,
   kFeed,
   kStatus,
-  kEvents
+  kEvents,
+  kFinish
 };
 enum class ReplyKind : std::uint8_t { kResult, kProgress, kUnavailable, kAborted, kRefused };
 
@@ -66,6 +67,8 @@ struct ReadCall {
   using Result = Warranted;
   ObjectId snapshot = 0;  ///< Zero for the newest version.
   core::Query query;
+  Duration
+      hold{};  ///< Asks that no later version leave for this long, or until the snapshot ends or has to wait.
 };
 
 struct PinCall {
@@ -79,6 +82,13 @@ struct RetryCall {
   static constexpr CallKind kKind = CallKind::kRetry;
   using Result = bool;  ///< Whether the next try should wait.
   ObjectId snapshot = 0;
+};
+
+/// Ends a function transaction. It is unavailable while what that read is stale.
+struct FinishCall {
+  static constexpr CallKind kKind = CallKind::kFinish;
+  using Result = bool;  ///< False if a later version has left the host.
+  Stamp stamp;
 };
 
 struct WatchCall {

@@ -3,7 +3,6 @@
 #include <future>
 #include <random>
 
-#include "expected_failure.h"
 #include "terminal/runtime/test_feed.h"
 #include "terminal/sharing/attached_terminal.h"
 #include "terminal/sharing/attachment.h"
@@ -277,7 +276,36 @@ TEST_F(Guests, ATransactionIsNoOlderThanAnotherProgramsAnswer) {
         given = host->read(moving_bids(), kPatience).stamp.version;
       },
       kPatience);
-  expect_failure("overtaken", [&] { EXPECT_GE(stamp.version, given) << "overtaken"; });
+  EXPECT_GE(stamp.version, given);
+}
+
+TEST_F(Guests, ASlowTransactionEndsBesideAnotherProgramsPollsAndFailsNone) {
+  const std::jthread reader([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); os::pause(stop, 5ms)) {
+      try {
+        std::ignore = host->read(moving_bids(), 0s);
+      } catch (const Unavailable& unavailable) {
+        EXPECT_NE(unavailable.progress().cause, Cause::kContended);
+      }
+    }
+  });
+  const auto slowly = [](Transaction& reads) {
+    std::ignore = reads.read(moving_bids());
+    std::this_thread::sleep_for(200ms);
+  };
+  EXPECT_NO_THROW(guest.transact(slowly, kPatience));
+}
+
+TEST_F(Guests, ATransactionThatIsStuckLetsTheOthersGoOn) {
+  int runs = 0;
+  guest.transact(
+      [&](Transaction& reads) {
+        const std::uint64_t version = reads.read(moving_bids()).stamp.version;
+        if (++runs <= 2)
+          wait_until([&] { return host->read(moving_bids(), kPatience).stamp.version > version; });
+      },
+      kPatience);
+  EXPECT_GE(runs, 3);
 }
 
 TEST_F(Guests, OneTakesOverWhenAProgramThatHostsEnds) {
@@ -380,6 +408,34 @@ TEST(Daemon, AProgramThatStartsWhileItIsAwayGivesTheFolderBack) {
   const Answer answer = watch.read(kPatience);  // Only the daemon hears the feed.
   expect_bids_at(answer, answer.stamp.version);
   EXPECT_THROW(Terminal(feed.file(), as_daemon(feed)), Refused);
+}
+
+TEST(Daemon, AProgramThatBeganBeforeTheFirstOneGivesItTheFolder) {
+  TestFeed feed;
+  Terminal program(feed.file());
+  ASSERT_FALSE(program.status().attached);
+  const Watch watch = program.watch(moving_bids());
+  const Snapshot snapshot = program.pin();
+  auto waiting = std::async(std::launch::async, [&] { return program.read(moving_bids(), kPatience); });
+  const Terminal daemon(feed.file(), as_daemon(feed));  // Only it hears the feed.
+  for (const Answer& answer : {waiting.get(), watch.read(kPatience)})
+    expect_bids_at(answer, answer.stamp.version);
+  EXPECT_THROW(std::ignore = snapshot.read(moving_bids(), kPatience), Aborted);
+  program.close();
+  EXPECT_THROW(std::ignore = watch.read(kPatience), Cancelled);
+}
+
+TEST(Daemon, KeepsItsFolderFromAProgramThatStartsJustAfterThatWasDeleted) {
+  TestFeed feed;
+  const std::filesystem::path folder = as_daemon(feed).state_folder.value();
+  feed.deaf = true;
+  Terminal daemon(feed.file(), as_daemon(feed));
+  std::filesystem::rename(folder, folder.parent_path() / "deleted");
+  EXPECT_THROW(Terminal(feed.file(), {.state_folder = folder, .sharing = Sharing::kPrivate}), Refused);
+  Terminal program(feed.file(), {.state_folder = folder});
+  ASSERT_TRUE(program.status().attached);
+  feed.deaf = false;
+  EXPECT_NO_THROW(std::ignore = program.read(moving_bids(), kPatience));
 }
 
 TEST(Daemon, WaitsForAUnicastLineThatIsAboutToBeFreed) {

@@ -20,6 +20,8 @@ class ChannelSockets {
   /// `line` is channel 0's. It always joins the group of shared keys. Throws InputError.
   ChannelSockets(os::ListenSettings line, std::uint32_t step, ChannelSet channels);
 
+  /// Throws InputError.
+  void join(ChannelIndex channel);
   void wait(Duration timeout) const { os::wait_for_any(descriptors_, timeout); }
   /// A further channel's group gives that channel alone, since the group may be another feed's.
   void drain(const os::UdpReceiver::Handler& handler);
@@ -28,8 +30,6 @@ class ChannelSockets {
   [[nodiscard]] os::SocketCounters counters() const;
 
  private:
-  void join(ChannelIndex channel);
-
   os::ListenSettings line_;
   std::uint32_t step_;
   std::map<ChannelIndex, os::LineReceiver> receivers_;  ///< On unicast, channel 0's carries them all.

@@ -6,9 +6,11 @@
 
 #include "base/config/settings_table.h"
 #include "base/os/clock.h"
+#include "base/os/socket_owner.h"
 #include "base/os/stop_signal.h"
 #include "terminal/http/http_input.h"
 #include "terminal/http/http_output.h"
+#include "terminal/sharing/doors.h"
 #include "tools/cli/daemon_replies.h"
 
 namespace kestrel::cli {
@@ -19,6 +21,7 @@ constexpr Duration kWatchPatience = std::chrono::seconds(5);
 constexpr Duration kCallPatience = std::chrono::seconds(30);
 /// The daemon keeps a call's deadline, and may then still be spelling a large answer.
 constexpr Duration kPatiencePastDeadline = std::chrono::seconds(3);
+constexpr Duration kBetweenReconnections = std::chrono::milliseconds(200);
 /// A busy daemon may take this many times as long as the command did.
 constexpr int kSlowestParsing = 3;
 
@@ -70,10 +73,18 @@ std::optional<std::string> if_current(std::string line) {
   return std::move(answer.json);
 }
 
+void refuse_stranger(uid_t user) {
+  if (std::ranges::count(sharing::trusted_users(), user) > 0 && !os::may_be_anybody(user)) return;
+  throw InputError(
+      fmt::format("the daemon's port is held by user {}, who is not you, root or the packaged service. If "
+                  "that is your daemon, name its folder with --state instead",
+                  user));
+}
+
 }  // namespace
 
-DaemonClient::DaemonClient(config::HostPort address, FeedId feed)
-    : address_(std::move(address)), feed_(feed) {
+DaemonClient::DaemonClient(config::HostPort address, FeedId feed, Announcement announcement)
+    : address_(std::move(address)), feed_(feed), announcement_(std::move(announcement)) {
   if (!config::is_loopback(address_.host))
     throw InputError(
         fmt::format("{} is not a loopback address, and commands call no other machine", address_.host));
@@ -145,7 +156,12 @@ void DaemonClient::follow(DaemonCall call, Duration interval,
   call.query.emplace_back("interval_ms", in_milliseconds(interval));
   bool behind = false;
   bool held_up = false;
+  bool has_answered = false;
+  bool is_away = false;
   const auto take_line = [&](const std::string& line) {
+    if (line.starts_with(R"({"state":"cancelled")")) return false;
+    has_answered = true;
+    is_away = false;
     if (line.empty()) return !os::stop_requested();
     if (Progress progress = progress_from_json(line); progress.readiness != Readiness::kLive) {
       take({std::move(progress), line});
@@ -167,7 +183,10 @@ void DaemonClient::follow(DaemonCall call, Duration interval,
   const auto patience = [&] { return kWatchPatience + kSlowestParsing * call.parsing; };
   while (!post(call, patience, take_line) && !os::stop_requested()) {
     const bool was_suspended = os::take_resumption();
-    if (!std::exchange(held_up, false) && !was_suspended) throw InputError(silence());
+    if (std::exchange(held_up, false) || was_suspended) continue;
+    if (!has_answered) throw InputError(silence());
+    if (!std::exchange(is_away, true)) take({{Readiness::kStale, Cause::kNoTerminal, silence()}, ""});
+    os::sleep_until(os::local_now() + kBetweenReconnections);
   }
 }
 
@@ -183,7 +202,11 @@ bool DaemonClient::post(DaemonCall call, const http::Patience& patience,
       .query = std::move(call.query),
       .headers = {{"content-type", call.content_type}, {"kestrel-feed", config::feed_id_text(feed_)}},
       .body = std::move(call.body)};
-  return http::fetch_lines({address_}, std::move(request), patience, take);
+  if (!announcement_)
+    return http::fetch_lines({.address = address_, .check_user = refuse_stranger}, std::move(request),
+                             patience, take);
+  const std::optional<config::HostPort> address = announcement_();
+  return address && http::fetch_lines({*address}, std::move(request), patience, take);
 }
 
 }  // namespace kestrel::cli

@@ -23,11 +23,14 @@ struct DaemonUpdate {
   std::string json;
 };
 
-/// Its calls throw InputError if the daemon refuses, ends or falls silent.
+/// Its calls throw InputError if the daemon refuses, ends or falls silent, or is not to be trusted.
 class DaemonClient {
  public:
-  /// Throws InputError unless the address is loopback.
-  DaemonClient(config::HostPort address, FeedId feed);
+  /// Gives the address that a daemon has announced, for as long as that daemon runs.
+  using Announcement = std::function<std::optional<config::HostPort>()>;
+  /// Without an announcement, anybody may have taken the port, so it asks who has. Throws InputError unless
+  /// the address is loopback.
+  DaemonClient(config::HostPort address, FeedId feed, Announcement announcement = {});
 
   /// Gives the answer's JSON, and asks again if that waited too long for this command. Throws Unavailable.
   [[nodiscard]] std::string ask(DaemonCall call, const Wait& wait, std::optional<Timestamp> at) const;
@@ -35,7 +38,8 @@ class DaemonClient {
   /// too old after the first.
   void ask(DaemonCall call, const Wait& wait, std::optional<Timestamp> at,
            const std::function<void(const std::string&)>& take) const;
-  /// Passes on each update of a watch, until a stop is requested. It skips answers that have queued up.
+  /// Passes on each update of a watch, until a stop is requested. It skips answers that have queued up. Once
+  /// the daemon has answered, its end only makes the watch stale until it is back.
   void follow(DaemonCall call, Duration interval, const std::function<void(const DaemonUpdate&)>& take) const;
 
  private:
@@ -50,6 +54,7 @@ class DaemonClient {
 
   config::HostPort address_;
   FeedId feed_;
+  Announcement announcement_;
 };
 
 }  // namespace kestrel::cli

@@ -30,6 +30,15 @@ Duration time_needed(const Surveys& surveys) {
   return longest;
 }
 
+std::vector<std::string> names_on_air(const Surveys& surveys) {
+  std::vector<std::string> most;
+  for (const auto& [channel, survey] : surveys) {
+    if (std::vector<std::string> names = survey.channel_names(); names.size() > most.size())
+      most = std::move(names);
+  }
+  return most;
+}
+
 /// Gives the exit status, which is 1 if a channel was not heard.
 int print_each(const Surveys& surveys, const std::vector<std::string>& names, bool as_json) {
   nlohmann::ordered_json all;
@@ -90,12 +99,21 @@ struct InspectOptions {
     ChannelSockets receiver(config::listen_settings(heard), heard.channel_step, chosen);
     const inspect::AirSource source{config.feed, config.root_key};
     Surveys surveys;
-    for (const ChannelIndex channel : chosen) {
-      surveys.emplace(channel, std::make_unique<inspect::CurrentReader>(source, channel, config.read_seat()));
-    }
+    const auto take_up = [&](ChannelSet wanted) {
+      for (const ChannelIndex channel : wanted) {
+        if (surveys.contains(channel)) continue;
+        receiver.join(channel);
+        surveys.emplace(channel,
+                        std::make_unique<inspect::CurrentReader>(source, channel, config.read_seat()));
+      }
+    };
+    take_up(chosen);
     std::optional<inspect::RecordingWriter> recording;
     if (!record.empty()) recording.emplace(record, source);
-    listen(receiver, surveys, recording);
+    listen(receiver, surveys, recording, [&] {
+      if (config.hears_all && channels.empty())
+        take_up(ChannelSet::first(names_on_air(surveys).size()) & heard.channels);
+    });
     if (recording && receiver.counters().datagrams > 0) recording->commit();
     return surveys;
   }
@@ -124,8 +142,8 @@ struct InspectOptions {
     return surveys;
   }
 
-  void listen(ChannelSockets& receiver, Surveys& surveys,
-              std::optional<inspect::RecordingWriter>& recording) const {
+  void listen(ChannelSockets& receiver, Surveys& surveys, std::optional<inspect::RecordingWriter>& recording,
+              const std::function<void()>& find_channels) const {
     os::catch_stop_signals();
     spdlog::info("listening to {} for {}", receiver.first().address().text(),
                  length > 0 ? fmt::format("{} s", length) : "two cycles, or until Ctrl-C");
@@ -134,6 +152,7 @@ struct InspectOptions {
     while (!os::stop_requested() &&
            os::local_now() - start < (length > 0 ? from_seconds(length) : time_needed(surveys))) {
       os::sleep_until(os::local_now() + 10ms);
+      find_channels();
       // A group's two ports are merged, and a recording's times never go back.
       std::multimap<Instant, Bytes> heard;
       receiver.drain([&](ByteView datagram, Instant arrival) {
@@ -158,7 +177,9 @@ struct InspectOptions {
 
   [[nodiscard]] int run() const {
     const Surveys surveys = from.empty() ? survey_live() : survey_recorded();
-    if (surveys.size() > 1) return print_each(surveys, channel_names_in(config_file), json);
+    std::vector<std::string> names = channel_names_in(config_file);
+    if (from.empty() && names_on_air(surveys).size() > names.size()) names = names_on_air(surveys);
+    if (surveys.size() > 1) return print_each(surveys, names, json);
     const inspect::AirSurvey& survey = surveys.begin()->second;
     if (survey.reception().blocks == 0) throw InputError(inspect::explain_silence(survey.reception()));
     fmt::print("{}", json ? inspect::survey_as_json(survey) : inspect::survey_as_text(survey));

@@ -130,7 +130,7 @@ struct Read {
     if (!fields.empty()) request.fields = fields;
     if (const auto daemon = flags.find_daemon(terminal_flags)) return ask(*daemon);
     const std::optional<Timestamp> at = flags.pinned_time();
-    const std::unique_ptr<Terminal> terminal = terminal_flags.open();
+    const std::shared_ptr<Terminal> terminal = terminal_flags.open_briefly();
     if (all) return print_all(at ? terminal->pin(at).scan_all(request) : terminal->scan_all(request));
     if (!flags.watch) {
       return flags.once([&](const Wait& wait) {
@@ -143,8 +143,8 @@ struct Read {
         [&, watch = terminal->watch(request)](const Wait& wait) -> std::optional<AnswerFlags::Update> {
           const std::optional<WatchUpdate> update = watch.next(wait);
           if (!update) return {};
-          return {{update->answer ? text_of(*update->answer) : flags.text_of(update->progress),
-                   update->answer.has_value()}};
+          if (!update->answer) return {{flags.text_of(update->progress)}};
+          return {{text_of(*update->answer), true, update->answer->stamp.basis.channels}};
         });
   }
 };

@@ -10,6 +10,7 @@
 #include "base/os/stop_signal.h"
 #include "base/record/text.h"
 #include "terminal/forms/json_forms.h"
+#include "terminal/runtime/inners.h"
 #include "tools/cli/answer_text.h"
 #include "tools/cli/daemon_address.h"
 #include "tools/cli/watch_output.h"
@@ -21,6 +22,17 @@ constexpr Duration kGlance = std::chrono::milliseconds(100);
 
 bool show(WatchOutput& output, const AnswerFlags& flags, const std::string& update, bool is_answer) {
   return output.show(flags.fills_screen() ? as_screen(update) : update, is_answer);
+}
+
+void linger(const Terminal& terminal) try {
+  constexpr Duration kLongestStart = std::chrono::seconds(10);
+  const Timestamp until = os::wall_now() + kLongestStart;
+  Terminal::Inner& inner = Terminal::Inner::of(terminal);
+  for (Timestamp from; !os::stop_requested() && inner.hosts_pin_within(from, until);
+       os::sleep_until(os::local_now() + kGlance))
+    from = os::wall_now() - terminal.status().oldest_allowed;
+} catch (const Cancelled&) {
+  return;  // The terminal has failed.
 }
 
 /// Keeps one line up to date on a terminal. Elsewhere it writes a line for each cause, and every few seconds.
@@ -73,6 +85,10 @@ std::unique_ptr<Terminal> TerminalFlags::open(Sharing sharing) const {
   return terminal;
 }
 
+std::shared_ptr<Terminal> TerminalFlags::open_briefly() const {
+  return {open().release(), [](Terminal* terminal) { linger(*std::unique_ptr<Terminal>(terminal)); }};
+}
+
 void AnswerFlags::declare(CLI::App& app) {
   auto* as_json = app.add_flag("--json", json, "Print JSON, one line for each answer");
   auto* watching = app.add_flag("--watch", watch, "Keep answering until Ctrl-C");
@@ -109,10 +125,10 @@ std::optional<Timestamp> AnswerFlags::pinned_time() const {
 std::optional<DaemonClient> AnswerFlags::find_daemon(const TerminalFlags& terminal) const {
   if (terminal.trust_clock) return {};  // That is about how a terminal starts.
   const config::TerminalConfig settings = terminal.settings();
-  const std::optional<config::HostPort> address =
-      daemon.empty() ? announced_daemon(settings) : config::HostPort::parse(daemon);
+  if (!daemon.empty()) return DaemonClient(config::HostPort::parse(daemon), settings.feed);
+  const std::optional<config::HostPort> address = announced_daemon(settings);
   if (!address) return {};
-  return DaemonClient(*address, settings.feed);
+  return DaemonClient(*address, settings.feed, [settings] { return announced_daemon(settings); });
 }
 
 int AnswerFlags::once(const std::function<std::pair<std::string, int>(const Wait&)>& answer) const {
@@ -165,7 +181,7 @@ int AnswerFlags::until_stopped(const Terminal& terminal,
                         from_seconds(update->is_answer ? interval_seconds : std::min(interval_seconds, 1.0));
     while (!os::stop_requested() && os::local_now() < due) {
       os::sleep_until(std::min(due, os::local_now() + kGlance));
-      if (update->is_answer && terminal.status().progress.readiness == Readiness::kStale) break;
+      if (update->is_answer && runtime::is_any_stale(terminal.status(), update->channels)) break;
     }
   }
   return 0;
@@ -177,6 +193,7 @@ int AnswerFlags::until_stopped(const DaemonClient& client, DaemonCall call,
   try {
     client.follow(std::move(call), from_seconds(interval_seconds), [&](const DaemonUpdate& update) {
       const bool is_answer = update.progress.readiness == Readiness::kLive;
+      if (update.progress.cause == Cause::kNoTerminal) output.withdraw_last();
       show(output, *this, is_answer ? format(update.json) : text_of(update.progress), is_answer);
     });
   } catch (const InputError& error) {

@@ -20,6 +20,9 @@ struct TerminalFlags {
   [[nodiscard]] config::TerminalConfig settings() const;
   /// Also logs its warnings, and makes Ctrl-C a request to stop, so that the cache gets saved.
   [[nodiscard]] std::unique_ptr<Terminal> open(Sharing sharing = Sharing::kAutomatic) const;
+  /// For a command that ends by itself. Its terminal first lets other programs finish with a time that they
+  /// have pinned, since the next terminal would start too late for it.
+  [[nodiscard]] std::shared_ptr<Terminal> open_briefly() const;
 };
 
 struct AnswerFlags {
@@ -46,6 +49,7 @@ struct AnswerFlags {
   struct Update {
     std::string text;
     bool is_answer = false;
+    std::uint16_t channels = 0;  ///< Those that the answer read, as in its Basis.
   };
   /// Prints what `next` gives, at most one answer in each interval, until Ctrl-C. Staleness is not held back.
   int until_stopped(const Terminal& terminal,

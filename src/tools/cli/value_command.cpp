@@ -179,7 +179,7 @@ struct ValuePortfolio {
     for (const valuation::Row& row : holdings.sheet.rows) parsing += kReadingACell * row.cells.size();
     if (const auto daemon = flags.find_daemon(terminal_flags))
       return ask(*daemon, daemon_call(holdings.layouts));
-    const std::unique_ptr<Terminal> terminal = terminal_flags.open();
+    const std::shared_ptr<Terminal> terminal = terminal_flags.open_briefly();
     valuation::Valuer valuer(*terminal, std::move(holdings), proposer::propose, options);
     if (!flags.watch) {
       return flags.once([&](const Wait& wait) {
@@ -191,8 +191,8 @@ struct ValuePortfolio {
     return flags.until_stopped(*terminal, [&](const Wait& wait) -> std::optional<AnswerFlags::Update> {
       const std::optional<valuation::ValuationUpdate> update = valuer.next(wait);
       if (!update) return {};
-      return {{update->valuation ? text_of(*update->valuation) : flags.text_of(update->progress),
-               update->valuation.has_value()}};
+      if (!update->valuation) return {{flags.text_of(update->progress)}};
+      return {{text_of(*update->valuation), true, update->valuation->stamp.basis.channels}};
     });
   }
 };

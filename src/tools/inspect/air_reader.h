@@ -95,6 +95,8 @@ class AirReader {
   /// Gives the block that this datagram completes.
   virtual std::optional<BlockAired> receive(ByteView datagram, Instant arrival) = 0;
   [[nodiscard]] virtual Reception reception() const = 0;
+  /// Of all the feed's channels, by number. There are none until it has heard a schema that has them.
+  [[nodiscard]] virtual std::vector<std::string> channel_names() const { return {}; }
 };
 
 }  // namespace kestrel::inspect

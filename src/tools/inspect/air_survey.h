@@ -33,6 +33,7 @@ class AirSurvey {
 
   [[nodiscard]] const AirTally& tally() const { return tally_; }
   [[nodiscard]] Reception reception() const { return reader_->reception(); }
+  [[nodiscard]] std::vector<std::string> channel_names() const { return reader_->channel_names(); }
 
  private:
   void count_rate(std::size_t bytes, Instant arrival);

@@ -71,16 +71,20 @@ std::optional<std::string_view> use_by_flow(wire::Flow flow) {
   return flow == kManifestSums ? std::optional("bulk_parity") : std::nullopt;
 }
 
-AirUse read_use(Reader& payload) {
+}  // namespace
+
+AirUse CurrentReader::read_use(Reader& payload) {
   const std::size_t before = payload.remaining();
   const std::optional<wire::Frame> frame = wire::read_frame(payload);
   AirUse use =
       frame ? std::visit([](const auto& known) { return use_of(known); }, *frame) : AirUse{"unknown_frames"};
   use.bytes = before - payload.remaining();
+  if (const auto* beacon = frame ? std::get_if<wire::BeaconFrame>(&*frame) : nullptr) {
+    if (std::optional<Schema> schema = schema_parts_.take(beacon->schema))
+      channel_names_ = std::move(schema->channels.names);
+  }
   return use;
 }
-
-}  // namespace
 
 std::optional<BlockAired> CurrentReader::receive(ByteView datagram, Instant arrival) {
   const std::optional<ByteView> plain = keyring_.open(datagram);

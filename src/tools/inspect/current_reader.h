@@ -3,6 +3,7 @@
 
 #include "format/cipher/keyring.h"
 #include "format/repair/air_receiver.h"
+#include "format/wire/schema_parts.h"
 #include "tools/inspect/air_reader.h"
 
 namespace kestrel::inspect {
@@ -16,8 +17,13 @@ class CurrentReader final : public AirReader {
   std::optional<BlockAired> receive(ByteView datagram, Instant arrival) override;
   void take_shared_keys(ByteView datagram) override { keyring_.open(datagram); }
   [[nodiscard]] Reception reception() const override;
+  [[nodiscard]] std::vector<std::string> channel_names() const override { return channel_names_; }
 
  private:
+  AirUse read_use(Reader& payload);
+
+  wire::SchemaCollector schema_parts_;
+  std::vector<std::string> channel_names_;
   cipher::Keyring keyring_;
   std::uint64_t enciphered_ = 0;
   repair::AirReceiver receiver_;

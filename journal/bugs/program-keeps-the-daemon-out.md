@@ -1,0 +1,12 @@
+# A program kept the first daemon out of its state folder
+
+**Found by** a model tester, in the manual, which stated it as a limit.
+
+**Cause.** A program ran a terminal that could give way only if a daemon had served the folder before. Otherwise its calls went straight to its own core.
+
+**Fix.** Such a program looks for a daemon's claim once a second. It then ends its terminal, and makes its open calls and watches again, attached. Its snapshots abort.
+
+**What is left.** A paused program still keeps the folder, and the daemon gives up after 10 s. If the daemon took it by force, the program could wake in the middle of a save, and put
+an older floor in place of the daemon's. It would also keep any unicast line. The packaged service has a folder of its own.
+
+**Test.** `Daemon.AProgramThatBeganBeforeTheFirstOneGivesItTheFolder`.

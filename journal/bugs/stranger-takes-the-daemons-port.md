@@ -1,0 +1,19 @@
+# Any local user could take the daemon's port while it was down
+
+**Found by** a model tester, by reading.
+
+**How it showed.** Whoever listened on 127.0.0.1:7800 during a restart could serve false answers to the page, to HTTP clients and to `--daemon`, and was sent their holdings.
+
+**Cause.** The port was the process's own, and no client asked who had it.
+
+**Fix.** The package has a socket unit. systemd takes the port at boot, and the daemon serves a socket that it is passed if that is bound to its address. A command that is given
+`--daemon` asks the kernel who has the other end before it sends anything, and trusts the users that the libraries do.
+
+**What no program can mend.** A daemon that is started by hand has nobody to hold its port before it starts. A browser then gets the same bytes from it as from a stranger who
+copies it, since the page too comes from that port, and refusing both leaves no page. Such a daemon needs `--tls-certificate`, or a socket unit of its own.
+
+**Cost.** A request starts a stopped service. Another address must be named in the unit too. `--daemon` refuses another ordinary user's daemon.
+
+**Not tried.** The units passed `systemd-analyze verify`, but were not run under systemd. The test passes the socket as systemd does.
+
+**Tests.** `test_a_daemon_serves_the_port_that_systemd_holds_between_its_runs` and `test_a_command_sends_nothing_to_another_users_port`.

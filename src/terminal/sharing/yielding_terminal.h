@@ -1,0 +1,14 @@
+// A terminal of the program's own, which gives its state folder up when a daemon claims it, and then
+// attaches.
+#pragma once
+
+#include "terminal/sharing/attachment.h"
+
+namespace kestrel::sharing {
+
+/// Calls and watches go on through the change, and snapshots abort.
+std::shared_ptr<Terminal::Inner> run_yielding_terminal(const config::TerminalConfig& config,
+                                                       const TerminalOptions& options,
+                                                       std::shared_ptr<Attachment> attachment);
+
+}  // namespace kestrel::sharing
