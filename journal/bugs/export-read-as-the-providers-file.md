@@ -18,6 +18,7 @@ With `--only-these-options` the price stayed 1.250. A dry run of `load` with the
 
 **Cause.** The schema remembers the options of the first file, and every later draft follows them. `create` knows an export by its column `dropped_on`, but only after it has read it.
 
-**Fix.** None yet. An export should be read with no remembered option.
+**Fix.** An export is known by its header, before it is read. No remembered option applies to it, and the schema keeps them for the provider's next file.
+One that was cut down to a provider's columns is asked for its decimal mark.
 
-**Test.** `test_a_rebuild_from_an_export_keeps_every_value`, expected to fail.
+**Test.** `test_a_rebuild_from_an_export_keeps_every_value`, `Draft.KeepsAProvidersSpellingsForItsFilesAlone` and `Draft.KeepsAnExportedTextThatLooksLikeAFormula`.

@@ -10,6 +10,6 @@ Release 0.5.0 does the same. A file with no rows left the total partial.
 
 **Cause.** `plan_load` sets `confirms_values` if the file has any key and nothing is to be written, whether or not the feed has one of those keys.
 
-**Fix.** None yet. Only a file with a record that is unchanged confirms anything.
+**Fix.** Only a file with a record that is unchanged confirms anything. That costs nothing.
 
-**Test.** `test_a_file_with_no_key_of_the_feed_ends_no_silence`, expected to fail.
+**Test.** `test_a_file_with_no_key_of_the_feed_ends_no_silence`.

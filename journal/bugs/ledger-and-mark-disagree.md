@@ -9,7 +9,4 @@
 
 **Cost.** A publisher that blanks `dropped_on` with every write now keeps its keys from being marked for longer than a tick.
 
-**What is left.** The feed remembers about four million deleted keys. With bounded memory, a tick of a key that it has forgotten cannot be told from a new listing.
-`--may-list false` refuses both.
-
 **Tests.** `Roll.APublisherTakesAKeyFromItsSourceByDeletingTheMark`, `Roll.APurgeSparesARecordThatLacksTheMarkOfItsLedger` and `Roll.ATickIsRefusedIfItWouldListADeletedKeyWithNoRoomForItsMark`.

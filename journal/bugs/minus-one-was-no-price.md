@@ -6,8 +6,11 @@
 
 **Cause.** An unreleased fix made `draft` list -1 as a mark for no value in every feed.
 
-**Fix.** It does so only if no other price of the file is negative, or the file has -1 itself.
+**What failed on the way.** Listing it only where no other price was negative still misread a spread that began above zero.
 
-**Cost.** None. [What is left](meanings-that-a-file-hides.md) is open.
+**Fix.** `draft` lists only what its file shows. A valuation leaves a line unvalued if its price is a usual mark that the rules have in neither `no_value` nor `true_prices`.
+That also covers feeds that were drafted earlier, where a -1 that first came in a later file made 100 shares worth -100.
 
-**Test.** `Draft.TakesMinusOneForAPriceWhereOthersAreNegative`.
+**Cost.** A true price of -1 gives a partial total until the rules list it. Terminals of 0.5.0 refuse rules with `true_prices`.
+
+**Tests.** `Draft.LeavesMinusOneOpenWhereTheFileDoes` and `PricesThatMayStandForNone.AreNotValuedUnlessTheRulesSayWhatTheyAre`.

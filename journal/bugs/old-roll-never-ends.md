@@ -6,8 +6,8 @@
 
 **Cause.** That release gave a roll a kind that names no source, so no later roll had the same.
 
-**Fix.** A roll ends such a load if the feed has one source, or the file has the same name. Any other may be another provider's, and is left for `--clear`.
+**Fix.** A roll ends such a load if the feed has one source. Any other may be another provider's, and is left for `--clear`.
 
 **Cost.** One more request for each roll.
 
-**Test.** `UnfinishedRoll.OfAnEarlierReleaseIsEndedByTheOnlySourceOrTheSameFile`.
+**Test.** `UnfinishedRoll.OfAnEarlierReleaseIsEndedByTheOnlySource`.

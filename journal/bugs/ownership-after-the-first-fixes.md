@@ -1,10 +1,27 @@
-# Four faults remain in whose keys and marks a roll may touch (open)
+# Rolls inferred whose keys and marks they might touch
 
-**Found by** a model tester, on real processes, each in three runs of three. No fix has been tried.
+**Found by** model testers, on real processes. The first row was in the project's own manual.
 
-| How it shows | Cause | Expected failure |
+**Cause.** The ledger said only that a source lists a key, or when it dropped it. Each roll guessed the rest afresh from the publishers of the moment, and
+had only two acts: to leave a key unmarked, or to mark it and later delete it.
+
+**Fix.** The ledger records the rest, and a doubt gets a third act. A mark loses nothing and makes totals partial, so a doubtful key is marked but never deleted.
+
+| How it showed | What happens now | Test |
 |---|---|---|
-| `source retire` drops the keys under another publisher's prefix that rolls keep. | `plan_retirement` lacks their guard. | `Roll.KeepsThemWhenItsSourceIsRetired` |
-| A delisted share whose key is a stream's whole prefix is never marked, and its total is complete. Release 0.5.0 marked it. | The guard cannot tell the last key under a prefix from another provider's keys. It stays, since without it those are deleted. | `Roll.MarksADelistedKeyThatIsAStreamsWholePrefix` |
-| `--trust-file`, given for a missing line break, clears a user's own `dropped_on`. | One option overrules every doubt. | `Roll.NorOneWhoseFileIsTrustedForAnotherReason` |
-| After a rebuild, a user's own old dates in `dropped_on` end the grace, and one short file deleted six records of nine. | They look like an export's marks. | None |
+| A key that a stream still wrote was deleted at the end of its grace. | Each write to a marked key restarts its grace. | `Roll.SparesAnAbsentKeyThatAStreamWritesEveryDay` |
+| Kept keys were deleted once their publisher was removed, or might no longer list. | The ledger has them as that publisher's. If it went before the first roll, they are doubtful. | `FirstFile.KeysUnderAnotherProvidersPrefixStayEvenOnceItIsGone` |
+| `source retire` deleted them. | They are doubtful. | `FirstFile.TheyAreOnlyMarkedByARetirement` |
+| A delisted key that was the last under a stream's prefix was never marked. Release 0.5.0 marked it. | It is doubtful if the stream shares any prefix with the source's files, or the key is the whole prefix. | `FirstFile.TheLastKeyUnderOneOfAStreamsPrefixesIsMarked` |
+| Nor was one that left its file just after a rebuild from an export. | An export's keys are a series, and doubtful until a file lists them. | `RebuiltFeed.MarksTheKeysThatNoFileHasListedAndDeletesNone` |
+| Loading an export cleared its marks, and gave programs' keys to its source. | An export lists neither. | `RebuiltFeed.TakesNoLoadOfAnExportForAListing` |
+| A user's own `dropped_on` was cleared if it was today's date, or under `--trust-file`. | Only the ledger says what is a mark, in the loader and in the servers. | `Roll.ReplacesNoValueThatAPublisherKeepsInTheMarksField` |
+| After a rebuild, such dates ended the grace, and one short file deleted six records of nine. | `create` takes them only with `--keep-marks`. | `test_a_new_feed_has_no_field_of_its_own_under_the_marks_name` |
+
+**What failed on the way.** Kept keys at first left the source altogether. Where their publisher rolled them through the same source, its delistings then went unmarked.
+
+**Cost.** While any key is marked, each write costs the sequencer a hash and a short search, which was not timed. A marked or retired key takes 8 more bytes. Doubtful keys stay
+until `source purge`. After a rebuild, the first roll marks programs' keys, until they clear the mark.
+
+**What is left.** A file that wrongly lacks a key is byte for byte one that delists it. So the key goes after a whole grace with no write, or at once with `grace_days = 0`.
+A user's date that the `create` of 0.5.0 read is stored exactly as a mark is. An export without `dropped_on` passes for a provider's file.

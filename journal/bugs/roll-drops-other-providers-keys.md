@@ -6,20 +6,15 @@
 |---|---|---|
 | After the upgrade from 0.4.0, an unchanged roll of `EQ:` keys deleted every `FX:` key. | The two had been rolled with `--prefix` as one series. A source adopted it whole, and the upgrade threw the noted prefixes away. | The state keeps those prefixes, and each is adopted by itself with `KESTREL.LOAD ADOPT`. The manual no longer advises `grace_days = 0`. |
 | A feed was created from one file of both, and a roll of `EQ:` marked the keys of a publisher that is limited to `FX:`. | The first source lists its whole file, and 0.5.0 had dropped the guard for others' prefixes. | A roll keeps the keys under such a prefix unless its file uses it. |
-| After a rebuild from an export, a roll marked the keys that programs had listed. | The same source listed the whole export. | Only an export's marked keys are entered. |
+| After a rebuild from an export, a roll marked the keys that programs had listed. | The same source listed the whole export. | Only an export's marked keys are the source's. |
 | With those fixes, a refusal advised `--trust-file` for a missing line break, and the roll then dropped the other publisher's keys. | That option also overruled the guard. | It does not. |
 
-**Cost.** A series with prefixes is adopted key by key, which takes several batches on a large market. The last keys under another publisher's prefix go only with `DEL`.
+**Cost.** A series with prefixes is adopted key by key, which takes several batches on a large market.
 `kestrel load` needs servers of this release.
 
 **What is left.** A checkpoint that 0.5.0 wrote has no prefixes. An export without the column `dropped_on` passes for a provider's file. A file that wrongly lacks a key
 for its whole grace is byte for byte one that delists it, so no program can tell them apart.
 
-A model tester found two more, which are expected failures.
+These fixes had [faults of their own](ownership-after-the-first-fixes.md).
 
-- Kept keys stay their source's, so a roll drops them once the other publisher is removed or may no longer list keys (`Roll.StillKeepsThemOnceThatPublisherIsGone`).
-  A roll should release them, which needs a new kind of claim in the log. Time ran out for that.
-- A key that leaves its provider's file between an export and the next roll is never marked, where 0.5.0 marked it (`test_a_key_that_is_delisted_just_after_an_export_is_marked`).
-  An export does not tell it from a program's key. Refusing rolls until the export is adopted would bring the loss of those back, so that was not built.
-
-**Tests.** `Upgrade.ASeriesThatWasRolledByPrefixIsAdoptedInParts`, `Roll.KeepsTheKeysUnderAnotherPublishersPrefixThatItsFileDoesNotUse` and `test_roll_ownership.py`.
+**Tests.** `Upgrade.ASeriesThatWasRolledByPrefixIsAdoptedInParts`, `FirstFile.KeysUnderAnotherProvidersPrefixStayEvenOnceItIsGone` and `test_roll_ownership.py`.

@@ -13,6 +13,8 @@ The same happens after an upgrade from 0.4.0, if two sources' files have one nam
 **Cause.** A roll's kind is made of its source and columns alone, and `attempt` clears every load of that kind. But a roll now passes over other publishers' prefixes.
 `is_same_old_roll` goes by the file's name.
 
-**Fix.** None yet. A roll should end only those whose keys it has compared.
+**Fix.** A limited publisher's roll has a kind of its own, which no roll ends that passes over another publisher's keys. A file's name no longer counts.
 
-**Test.** `test_a_roll_leaves_another_publishers_roll_unfinished`, expected to fail.
+**Cost.** In a feed of several sources, a roll that 0.4.0 left unfinished needs `--clear` once it has been run again.
+
+**Test.** `test_a_roll_leaves_another_publishers_roll_unfinished`.

@@ -19,11 +19,8 @@ same schema cured nothing.
 | `create` | The field, except in a schema as a feed prints it or in a rebuild from an export. Also any value that is no date. | `test_a_new_feed_has_no_field_of_its_own_under_the_marks_name` |
 | A load or a retirement, as on a feed that 0.5.0 created | Replacing a value that is no date, or whose key the ledger does not have as dropped | `Roll.ReplacesNoValueThatAPublisherKeepsInTheMarksField`, `test_a_roll_leaves_a_feeds_own_field_of_the_marks_name_alone` |
 
-Servers are unchanged. Feeds with such a field from 0.4.0 (as an `int` and as `text`) and from 0.5.0 opened with all their values, in one run each.
+Feeds with such a field from 0.4.0 (as an `int` and as `text`) and from 0.5.0 opened with all their values, in one run each.
 
-**Cost.** A new feed from another's export needs that feed's schema, and not a draft. A roll over a mark that a publisher wrote needs `--trust-file`.
-A load must be run again if a tick brings one of its deleted keys back just while it is compared.
+**Cost.** A new feed from another's export needs that feed's schema, and not a draft. A mark that a publisher wrote must be cleared before a roll.
 
-**What is left.** A date of the user's that 0.5.0's `create` read from the first file is in the ledger as a drop, so nothing tells it from a mark. The same holds
-for dates that are given to `create` as an export. A value that is today's or tomorrow's date passes too, since another load may have just set it.
-`Roll.NorOneThatIsTodaysDate` is the expected failure.
+Some dates still passed, until [the ledger alone said what is a mark](ownership-after-the-first-fixes.md).

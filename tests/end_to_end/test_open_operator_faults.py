@@ -98,7 +98,6 @@ def login_of(server, login):
         return "invalid username-password" in str(error) and "refused"
 
 
-@known_fault("an export is read with the options that the schema remembers of the provider's files")
 def test_a_rebuild_from_an_export_keeps_every_value(make_feed, tmp_path):
     feed = make_feed("--no-value", "0")
     feed.redis().hset("K0001", "volume", 0)
@@ -112,7 +111,6 @@ def test_a_rebuild_from_an_export_keeps_every_value(make_feed, tmp_path):
     assert volume == "0"
 
 
-@known_fault("a roll ends every unfinished roll of its source, whichever keys that had")
 def test_a_roll_leaves_another_publishers_roll_unfinished(make_feed, tmp_path):
     others = RECORDS.replace("\nK", "\nFX:")
     feed = make_feed("--publisher", "shares,fx", records=RECORDS + others.partition("\n")[2], rate=500_000)
@@ -182,7 +180,6 @@ def test_a_prepared_feed_is_encrypted_without_a_gap_after_a_restore(make_feed, t
         pytest.fail("the air is encrypted with keys that the seats lack")
 
 
-@known_fault("a file with no key of the feed is taken for one that confirms its values")
 def test_a_file_with_no_key_of_the_feed_ends_no_silence(make_feed, tmp_path):
     feed = make_feed("--publisher", "closes")
     server, file, source = feed.servers[0], tmp_path / "closes.csv", tmp_path / "closes.toml"

@@ -13,6 +13,7 @@ import redis
 
 from harness import DEADLINE_S, KESTREL, kestrel, wait_until
 from publisher_rig import publisher
+from rig.programs import running
 from test_importing import contents, load, saved
 from test_unfinished_loads import abandon, start_slowly, unfinished
 from test_known_faults import known_fault
@@ -149,6 +150,17 @@ def test_a_roll_of_another_source_leaves_an_abandoned_roll_unfinished(shared, tm
         == 0
     )
     assert unfinished(shared) == []
+
+
+def test_an_interrupted_retirement_is_ended_under_the_sources_new_name(make_feed):
+    feed = make_feed(rate=500_000)
+    config = ["--config", feed.servers[0].config]
+    with running(KESTREL, "source", "retire", "main", "--air-percent", "0.1", *config):
+        wait_until(lambda: unfinished(feed), "the first part")
+    kestrel("source", "rename", "main", "old", *config)
+    assert unfinished(feed)
+    kestrel("source", "retire", "old", *config)
+    assert unfinished(feed) == []
 
 
 def test_a_load_amid_a_rolls_parts_leaves_one_files_values(master, tmp_path):

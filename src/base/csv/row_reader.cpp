@@ -83,7 +83,8 @@ std::string_view whole_rows_of(std::string_view sample) {
 
 class RowReader::Parser {
  public:
-  Parser(TextSource source, std::optional<char> wanted) : lines_(std::move(source)) {
+  Parser(TextSource source, std::optional<char> wanted, bool keeps_formulas)
+      : lines_(std::move(source)), keeps_formulas_(keeps_formulas) {
     const std::string_view sample = lines_.sample();
     if (sample.starts_with("sep=") && sample.find_first_of("\r\n") == 5) {
       wanted = wanted.value_or(sample[4]);
@@ -104,7 +105,7 @@ class RowReader::Parser {
 
   const TableRow* next() {
     for (row_.after_blank = false; read_row(); row_.after_blank = true) {
-      if (row_.text.find('"') != std::string::npos)
+      if (!keeps_formulas_ && row_.text.find('"') != std::string::npos)
         std::ranges::transform(row_.cells, row_.cells.begin(), without_formula);
       const auto blank = [](std::string_view cell) { return trimmed(cell).empty(); };
       if (row_.misquoted || !std::all_of(row_.cells.begin(), row_.cells.end(), blank)) return &row_;
@@ -212,6 +213,7 @@ class RowReader::Parser {
   }
 
   Lines lines_;
+  bool keeps_formulas_;
   char separator_ = ',';
   std::optional<char> rival_;
   csv_parser csv_{};
@@ -222,8 +224,8 @@ class RowReader::Parser {
   bool complete_ = false;
 };
 
-RowReader::RowReader(TextSource source, std::optional<char> separator)
-    : parser_(std::make_unique<Parser>(std::move(source), separator)) {}
+RowReader::RowReader(TextSource source, std::optional<char> separator, bool keeps_formulas)
+    : parser_(std::make_unique<Parser>(std::move(source), separator, keeps_formulas)) {}
 RowReader::~RowReader() = default;
 
 const TableRow* RowReader::next() { return parser_->next(); }

@@ -43,7 +43,9 @@ struct StoredRow {
 class RowReader {
  public:
   /// Without a `separator` it takes the one of , ; tab | that gives the first rows the most even shape.
-  explicit RowReader(TextSource source, std::optional<char> separator = std::nullopt);
+  /// With `keeps_formulas`, such a cell stays as it is if it is itself in quotes.
+  explicit RowReader(TextSource source, std::optional<char> separator = std::nullopt,
+                     bool keeps_formulas = false);
   ~RowReader();
   RowReader(const RowReader&) = delete;
   RowReader& operator=(const RowReader&) = delete;

@@ -56,7 +56,7 @@ struct SourceClaim {
     kRetire,
     kUpdatesOnly,  ///< It names no source. The batch's writes pass over keys that are not listed.
     kDoubt,        ///< As kDrop, also for an export's keys, but no later absence deletes them.
-    kRelease,      ///< The unmarked keys were never its own. They leave it, and stay as they are.
+    kRelease,      ///< The unmarked keys are another publisher's, so rolls that lack them pass them over.
   };
   Kind kind = Kind::kList;
   std::string source;

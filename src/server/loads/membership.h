@@ -17,8 +17,8 @@ struct Membership {
   /// Set if the feed has marked the key. Its grace counts from this day: that of the drop, or of a later
   /// write.
   std::optional<Day> dropped;
-  bool is_loaded = false;  ///< A load has listed the key. Otherwise it came with a first file or a series.
-  bool is_spared = false;  ///< The marked key may be somebody else's, so no absence deletes it.
+  bool is_loaded = false;  ///< A load by a publisher with unlimited rights has listed the key.
+  bool is_spared = false;  ///< The key may be somebody else's, so no absence deletes it.
 
   /// None for a series.
   static std::optional<Membership> of(SeriesId id);

@@ -104,7 +104,7 @@ std::vector<CommandResult> LedgerDraft::plan(const Batch& batch, store::Planner&
   for (std::size_t at = 0; at < numbers.size(); ++at) {
     const SourceClaim& claim = batch.claims[at];
     for (const std::string& key : claim.keys)
-      claim.kind == kList ? list(numbers[at], key, claim.adopted) : drop(numbers[at], key, claim.kind);
+      claim.kind == kList ? list(numbers[at], key, claim) : drop(numbers[at], key, claim.kind);
   }
   plan_consequences(planner);
   return results;
@@ -152,16 +152,15 @@ void LedgerDraft::renew_grace(std::string_view key) {
   changed_[loads::key_hash(key)] = {true, {member->id()}};
 }
 
-void LedgerDraft::list(loads::SourceNumber source, const std::string& key,
-                       std::span<const SeriesId> adopted) {
+void LedgerDraft::list(loads::SourceNumber source, const std::string& key, const SourceClaim& claim) {
   const Standing before = standing_of(key);
   if (!before.listed) return;
   const bool is_marked = Membership::drop_in(before.listers).has_value();
   Listers listers = is_marked ? Listers() : before.listers;
-  for (const SeriesId series : adopted) std::erase(listers, series);
+  for (const SeriesId series : claim.adopted) std::erase(listers, series);
   listers = sources_.value().resolve(listers);
   std::erase_if(listers, [&](SeriesId id) { return id == loads::kExportSeries || is_of_source(id, source); });
-  listers.push_back(Membership{.source = source, .is_loaded = true}.id());
+  listers.push_back(Membership{.source = source, .is_loaded = claim.of_any_publisher}.id());
   changed_[loads::key_hash(key)] = {true, std::move(listers)};
   // Any other value in that field is a publisher's.
   if (is_marked) set_mark(key, std::nullopt);
@@ -177,7 +176,7 @@ void LedgerDraft::drop(loads::SourceNumber source, const std::string& key, Sourc
   };
   if (!before.listed || std::erase_if(others, is_own) == 0 || (kind == kRelease && marked)) return;
   Standing& now = changed_[loads::key_hash(key)] = {true, others};
-  if (kind == kRelease) return;
+  if (kind == kRelease) return now.listers.push_back(Membership{.source = source, .is_spared = true}.id());
   if (!others.empty()) return;
   const bool is_spared = kind == kDoubt || (kind == kDrop && marked && marked->is_spared);
   now = {kind != kDelete,

@@ -39,8 +39,8 @@ class LedgerDraft {
   void follow(const CommandView& command, const CommandResult& result);
   /// A key that is still written is still in use, so its grace begins again.
   void renew_grace(std::string_view key);
-  /// The key leaves the `adopted` series.
-  void list(loads::SourceNumber source, const std::string& key, std::span<const SeriesId> adopted);
+  /// The key leaves the series that the claim adopts.
+  void list(loads::SourceNumber source, const std::string& key, const SourceClaim& claim);
   void drop(loads::SourceNumber source, const std::string& key, SourceClaim::Kind kind);
   void set_mark(const std::string& key, std::optional<loads::Day> day);
   void plan_consequences(store::Planner& planner);

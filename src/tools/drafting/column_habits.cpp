@@ -20,12 +20,13 @@ constexpr std::size_t kFreeDigits = 5;
 
 }  // namespace
 
-ColumnHabits::ColumnHabits(const importer::Source& source, std::size_t column, const Field* field)
+ColumnHabits::ColumnHabits(const importer::Source& source, std::size_t column, const Field* field,
+                           bool doubts_mark)
     : reader_(source, column),
       field_(field),
       separator_(source.separator),
       width_(source.columns.size()),
-      doubts_mark_(!source.decimal_mark && source.separator != ','),
+      doubts_mark_(doubts_mark),
       decimal_mark_(source.decimal_mark.value_or('.')) {}
 
 void ColumnHabits::add(const csv::TableRow& row) {

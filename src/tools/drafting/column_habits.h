@@ -14,7 +14,7 @@ namespace kestrel::drafting {
 class ColumnHabits {
  public:
   /// `source` must outlive it. `field` is null for a column that fills none.
-  ColumnHabits(const importer::Source& source, std::size_t column, const Field* field);
+  ColumnHabits(const importer::Source& source, std::size_t column, const Field* field, bool doubts_mark);
 
   void add(const csv::TableRow& row);
 

@@ -5,8 +5,10 @@
 
 #include <algorithm>
 #include <functional>
+#include <utility>
 
 #include "base/csv/column_name.h"
+#include "base/record/drop_mark.h"
 #include "base/record/text.h"
 #include "tools/drafting/column_habits.h"
 #include "tools/drafting/key_shape.h"
@@ -14,6 +16,7 @@
 #include "tools/importer/row_lots.h"
 #include "tools/importer/saved_options.h"
 #include "tools/importer/source_options.h"
+#include "tools/importer/source_reader.h"
 #include "tools/importer/source_table.h"
 
 namespace kestrel::drafting {
@@ -220,7 +223,7 @@ class SourceDrafter {
     std::vector<ColumnHabits> habits;
     for (std::size_t at = 0; at < source.columns.size(); ++at) {
       const std::optional<FieldIndex> field = schema_.find(source.columns[at].field);
-      habits.emplace_back(source, at, field ? &schema_.fields[*field] : nullptr);
+      habits.emplace_back(source, at, field ? &schema_.fields[*field] : nullptr, doubts_decimal_mark());
     }
     const importer::KeyJoiner keys(source);
     const RE2 earlier_pattern(source.key.pattern, RE2::Quiet);
@@ -249,10 +252,19 @@ class SourceDrafter {
     choose_steady(habits);
   }
 
+  /// A running feed's schema may be given an export that was cut down, whatever mark its provider uses.
+  [[nodiscard]] bool doubts_decimal_mark() const {
+    const Source& source = outline_.source;
+    if (source.separator != ',') return !source.decimal_mark;
+    return source.decimal_mark == ',' && !given_.decimal_mark && earlier_ == nullptr && drop_mark_of(schema_);
+  }
+
   void check_decimal_mark(const std::vector<ColumnHabits>& habits) const {
     const char separator = outline_.source.separator;
-    if (std::ranges::any_of(habits,
-                            [&](const ColumnHabits& it) { return it.marks().settles_point(separator); }))
+    if (std::ranges::any_of(habits, [&](const ColumnHabits& it) {
+          return it.marks().settles_point(separator) ||
+                 (outline_.source.decimal_mark && it.marks().proves_comma());
+        }))
       return;
     for (std::size_t at = 0; at < habits.size(); ++at) {
       const NumberMarks& marks = habits[at].marks();
@@ -311,6 +323,17 @@ class SourceDrafter {
   std::vector<std::size_t> kept_columns_;  ///< Those that the earlier source has too.
 };
 
+/// No option that is remembered of a provider's files applies, but the schema keeps them all.
+DraftedSource draft_for_export(const importer::InputFile& file, const Schema& schema, ImportOptions options,
+                               const SourceTerms& terms, const Source* earlier) {
+  const bool keeps_options = !std::exchange(options.alone, true);
+  options.header_line = 1;
+  options.footer_rows = 0;
+  DraftedSource draft = SourceDrafter(file, schema, options, earlier).run(terms);
+  if (keeps_options) draft.import = schema.import;
+  return draft;
+}
+
 }  // namespace
 
 void SourceTerms::add_to(Source& source) const {
@@ -324,7 +347,14 @@ void SourceTerms::add_to(Source& source) const {
 DraftedSource draft_source(const importer::InputFile& file, const Schema& schema,
                            const ImportOptions& options, const SourceTerms& terms, const Source* earlier) {
   try {
-    return SourceDrafter(file, schema, options, earlier).run(terms);
+    const bool is_export = importer::is_export(file, schema);
+    SourceTerms kept = terms;
+    // An export and a provider's file have no spellings in common.
+    if (earlier != nullptr && is_export != importer::is_source_of_export(*earlier) &&
+        importer::layout_difference(file, *earlier))
+      kept.grace_days = terms.grace_days.value_or(std::exchange(earlier, nullptr)->grace_days);
+    return is_export ? draft_for_export(file, schema, options, kept, earlier)
+                     : SourceDrafter(file, schema, options, earlier).run(kept);
   } catch (const InputError& error) {
     throw InputError(fmt::format("{}: {}", file.name(), error.what()));
   }

@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "base/os/scratch_folder.h"
+#include "base/record/drop_mark.h"
 #include "expected_failure.h"
 #include "tools/drafting/draft_schema.h"
 #include "tools/drafting/draft_source.h"
@@ -473,6 +474,38 @@ TEST_F(Draft, DeclaresDecimalsSoThatARoundedFileIsRefused) {
   EXPECT_THAT(read(file(1.1, 4)), testing::StartsWith("S0 1.1000"));
   const importer::Source earlier = source;
   EXPECT_THAT(created(file(1.1, 2), {}, &earlier), testing::StartsWith("S0 1.1000"));
+}
+
+TEST_F(Draft, KeepsAProvidersSpellingsForItsFilesAlone) {
+  drafted("symbol;last\nA;1,250\n", {.no_value = {"0"}, .decimal_mark = ','});
+  schema = with_drop_mark(schema);
+  EXPECT_THAT(created("symbol,last\nA,1.250\n"), HasSubstr("--decimal-mark"));
+  EXPECT_EQ(created("symbol,last,present\nA,1.250,1\nTotal,0.000,1\n"), "A 1.250  / Total 0.000 ");
+  const importer::Source earlier = source;
+  EXPECT_EQ(created("symbol;last\nA;1,250\nB;0\n", {}, &earlier), "A 1.250  / B  ");
+}
+
+TEST_F(Draft, RefusesAFirstFileThatSaysThatItIsShort) {
+  const std::string table = "symbol,bid\nAAA,1\nBBB,2\n";
+  for (const char* line :
+       {"Record count: 30", "(1000 rows)", "Page 1 of 2", "Error: out of memory", "<html>Timeout</html>"}) {
+    EXPECT_THAT(drafted(table + line), HasSubstr("may be cut short")) << line;
+    EXPECT_NO_THROW(draft_schema(saved(table + line), {.trusted = true}));
+  }
+  for (const char* line :
+       {"Record count: 2", "Page 1 of 1", "Errors and omissions excepted", "Record date: 3 March 2025"})
+    EXPECT_EQ(drafted(table + line), "AAA 1 / BBB 2") << line;
+}
+
+TEST_F(Draft, TakesNoAverageForARecord) {
+  const std::string records = drafted("symbol,bid\nAAA,1.0\nBBB,2.0\nAVERAGE,1.5\n");
+  expect_failure("a record",
+                 [&] { EXPECT_NE(records, "AAA 1.0 / AVERAGE 1.5 / BBB 2.0") << "it is a record"; });
+}
+
+TEST_F(Draft, KeepsAnExportedTextThatLooksLikeAFormula) {
+  drafted("symbol,name\nA,x\n");
+  EXPECT_THAT(created("symbol,name,present\nA,\"=\"\"007\"\"\",1\n"), HasSubstr("=\"007\""));
 }
 
 TEST_F(Draft, ReadsAnExportAsItWasWritten) {

@@ -23,6 +23,23 @@ bool is_label(std::string_view cell) {
 
 }  // namespace
 
+bool tells_of_short_file(const std::string& line, std::uint64_t records) {
+  static const RE2 kError(R"((?i)(error|fatal|exception)[:!].*|<(html|!doctype).*|.*limit exceeded.*)");
+  static const RE2 kPart(R"((?i)(?:page|showing) (\d+) ?(?:of|/) ?(\d+))");
+  static const RE2 kCountLast(
+      R"((?i)(?:total |number of )?(?:record|row)s?(?: count| in file)?[:=, ]+(\d+))");
+  static const RE2 kCountFirst(R"((?i)\(?(\d+) (?:records|rows)(?: affected.*)?\)?)");
+  std::string plain = line;
+  RE2::GlobalReplace(&plain, R"(,(\d{3}))", R"(\1)");
+  std::uint64_t shown = 0;
+  std::uint64_t all = 0;
+  if (RE2::FullMatch(plain, kPart, &shown, &all)) return shown < all;
+  // A count may take in the header and its own line.
+  if (RE2::FullMatch(plain, kCountLast, &all) || RE2::FullMatch(plain, kCountFirst, &all))
+    return all > records + 2;
+  return RE2::FullMatch(plain, kError);
+}
+
 RemarkJudge::RemarkJudge(std::span<const csv::StoredRow> sample, std::size_t width, std::size_t key)
     : key_(key) {
   std::vector<const csv::StoredRow*> full;

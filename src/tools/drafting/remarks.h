@@ -37,4 +37,8 @@ class RemarkJudge {
   std::size_t key_;
 };
 
+/// Whether a line around a table of that many records counts more, names a further page, or is an error
+/// message.
+bool tells_of_short_file(const std::string& line, std::uint64_t records);
+
 }  // namespace kestrel::drafting

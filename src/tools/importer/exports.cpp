@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/record/drop_mark.h"
 #include "base/record/text.h"
 
 namespace kestrel::importer {
@@ -9,6 +10,17 @@ namespace kestrel::importer {
 bool ends_like_export(const Source& source) {
   return source.columns.size() > 1 && source.columns.back().field.empty() &&
          source.columns.back().header == "present";
+}
+
+bool is_source_of_export(const Source& source) {
+  const auto is_plain = [](const SourceColumn& column) {
+    return (column.field.empty() || column.field == column.header) && column.no_value.empty() &&
+           column.date_formats.empty();
+  };
+  return (ends_like_export(source) ||
+          std::ranges::count(source.columns, kDropMarkName, &SourceColumn::field) > 0) &&
+         std::ranges::count(source.columns, "", &SourceColumn::field) <= 2 && source.separator == ',' &&
+         source.utc_offset.empty() && !source.decimal_mark && std::ranges::all_of(source.columns, is_plain);
 }
 
 bool has_exports_key(const Source& source) {

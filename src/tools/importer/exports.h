@@ -8,7 +8,9 @@ namespace kestrel::importer {
 
 /// Whether the last column fills no field, and is named as the one that says if the feed had each key.
 bool ends_like_export(const Source& source);
-/// Whether it also starts with the name that the key has in an export of some fields.
+/// Whether its columns are those of an export, and it declares no spelling of a provider's.
+bool is_source_of_export(const Source& source);
+/// Whether it ends like an export, and starts with the name that the key has in an export of some fields.
 bool has_exports_key(const Source& source);
 /// Throws InputError for the row of a key whose record the terminal did not have.
 void check_not_missing_from_export(const Source& source, const csv::TableRow& row);

@@ -28,6 +28,7 @@ class RecordMaker {
 
   /// Once a row has shown how many cells all must have, other makers can read the later ones.
   [[nodiscard]] bool knows_width() const { return width_.has_value(); }
+  [[nodiscard]] std::size_t width() const { return width_.value_or(0); }
   void take_width_of(const RecordMaker& first) { width_ = first.width_; }
   /// Goes on as if it had read the rows that `later` has.
   void absorb(const RecordMaker& later);

@@ -134,6 +134,8 @@ std::vector<std::uint64_t> read_rows(const InputFile& file, Source source, const
   if (!options.trusted) maker.check_against_header(table.header_width());
   if (!options.trusted && table.ends_within_row()) maker.check_last_cell();
   read.fields = maker.fields();
+  if (table.ends_within_row()) read.unended_field = schema.find(source.columns.back().field);
+  read.is_wider_than_header = maker.width() > table.header_width();
   read.left_out = table.lines_between();
   for (const csv::StoredRow& row : table.rows_around()) {
     if (std::optional<std::string> key = key_if_record(row, source, schema))
@@ -229,10 +231,27 @@ Source correction_source(const InputFile& file, const Schema& schema, const Impo
     const csv::TableRow* header = rows.next();
     if (header == nullptr) throw InputError("it has no header");
     Source source = source_of_header(*header, schema, options);
-    if (!options.alone) add_remembered_meanings(source, saved_in(schema).options);
+    if (is_export(file, schema)) {
+      for (SourceColumn& column : source.columns)
+        column.exponents = column.line_breaks =
+            is_textual(schema.fields[schema.find(column.field).value_or(kKeyField)].type);
+    } else if (!options.alone) {
+      add_remembered_meanings(source, saved_in(schema).options);
+    }
     check_source(source, schema);
     return source;
   });
+}
+
+bool is_export(const InputFile& file, const Schema& schema) {
+  try {
+    csv::RowReader rows(file.text(""), ',');
+    const csv::TableRow* header = rows.next();
+    return header != nullptr && !std::ranges::equal(header->cells, saved_in(schema).header) &&
+           is_source_of_export(source_of_header(*header, schema, {}));
+  } catch (const InputError&) {
+    return false;
+  }
 }
 
 RecordSet read_sample_updates(const InputFile& file, const Schema& schema) {

@@ -18,6 +18,8 @@ struct FileRecords {
   std::set<std::string, std::less<>> left_out;
   std::size_t bad_rows = 0;        ///< Left out, as the options allowed. Their keys may be missing above.
   std::vector<std::string> notes;  ///< For the person who runs the import.
+  std::optional<FieldIndex> unended_field;  ///< That of the last row's last cell, if no line break follows.
+  bool is_wider_than_header = false;
 };
 
 /// How the lines above the table, the header or the first row's width differ from the source's. None if they
@@ -34,6 +36,9 @@ FileRecords read_file(const InputFile& file, const Source& source, const Schema&
 /// The unnamed source of a file that starts with a header of the schema's field names, the key's among them.
 /// Its role is kUpdates. Throws InputError, which says why the file is no such correction.
 Source correction_source(const InputFile& file, const Schema& schema, const ImportOptions& options = {});
+
+/// Whether the file is such a one, and a terminal wrote it. Its cells then mean just what they say.
+bool is_export(const InputFile& file, const Schema& schema);
 
 /// Reads such a file in which each row is one update. The rows keep their order, and keys may repeat.
 RecordSet read_sample_updates(const InputFile& file, const Schema& schema);

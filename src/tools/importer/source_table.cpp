@@ -6,6 +6,7 @@
 
 #include "base/csv/column_name.h"
 #include "base/record/text.h"
+#include "tools/importer/exports.h"
 
 namespace kestrel::importer {
 namespace {
@@ -64,7 +65,7 @@ void SourceTable::open(const InputFile& file, char separator) {
     return piece;
   };
   fitted_ = 0;
-  rows_ = std::make_unique<csv::RowReader>(watched, separator);
+  rows_ = std::make_unique<csv::RowReader>(watched, separator, is_source_of_export(source_));
   above_.clear();
   ahead_.clear();
   for (const std::string& declared : source_.above) {

@@ -15,7 +15,9 @@ std::span<const std::string_view> keys_under(std::string_view prefix,
 }  // namespace
 
 Absences::Absences(loads::SourceNumber source, std::span<const std::string_view> in_file,
-                   std::span<const std::string_view> of_source, const FeedView& feed) {
+                   std::span<const std::string_view> of_source, const FeedView& feed)
+    : source_(source), feed_(feed) {
+  for (const std::string_view prefix : feed.prefixes) prefixes_.try_emplace(prefix);
   const auto is_used = [&](std::string_view prefix) { return !keys_under(prefix, in_file).empty(); };
   const auto was_used = [&](std::string_view prefix) {
     return std::ranges::any_of(keys_under(prefix, of_source), [&](std::string_view key) {
@@ -28,21 +30,24 @@ Absences::Absences(loads::SourceNumber source, std::span<const std::string_view>
                              std::ranges::none_of(other.prefixes, is_used) &&
                              std::ranges::none_of(other.prefixes, was_used);
     for (const std::string_view prefix : other.prefixes) {
+      if (is_used(prefix)) prefixes_.try_emplace(prefix);
       if (is_used(prefix) || (!other.may_list && was_used(prefix))) continue;
       const bool is_own_range = is_provider && !std::ranges::binary_search(of_source, prefix);
-      Absence& absence = unused_prefixes_[prefix];
+      Absence& absence = prefixes_[prefix];
       absence = std::max(absence, is_own_range ? Absence::kForeign : Absence::kDoubtful);
     }
   }
 }
 
 Absence Absences::of(std::string_view key) const {
-  Absence absence = Absence::kDelisted;
-  for (; !key.empty(); key.remove_suffix(1)) {
-    if (const auto found = unused_prefixes_.find(key); found != unused_prefixes_.end())
-      absence = std::max(absence, found->second);
+  std::optional<Absence> absence;
+  for (std::string_view prefix = key; !prefix.empty(); prefix.remove_suffix(1)) {
+    if (const auto found = prefixes_.find(prefix); found != prefixes_.end())
+      absence = std::max(absence, std::optional(found->second));
   }
-  return absence;
+  if (!feed_.membership(key, source_).value_or(loads::Membership()).is_spared)
+    return absence.value_or(Absence::kDelisted);
+  return absence == Absence::kDelisted ? Absence::kDoubtful : Absence::kForeign;
 }
 
 std::vector<std::string_view> first_keys_under_prefixes(std::span<const std::string_view> in_file,

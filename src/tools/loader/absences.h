@@ -18,10 +18,13 @@ class Absences {
   Absences(loads::SourceNumber source, std::span<const std::string_view> in_file,
            std::span<const std::string_view> of_source, const FeedView& feed);
 
+  /// A key that was once foreign stays so, until the file or its publisher has a prefix of that key.
   [[nodiscard]] Absence of(std::string_view key) const;
 
  private:
-  std::map<std::string_view, Absence> unused_prefixes_;
+  loads::SourceNumber source_;
+  const FeedView& feed_;
+  std::map<std::string_view, Absence> prefixes_;
 };
 
 /// The file's first key under each prefix of another publisher, in order. A load lists these even if they are

@@ -35,7 +35,20 @@ TEST_F(FirstFile, KeysUnderAnotherProvidersPrefixStayEvenOnceItIsGone) {
   feed.others.clear();
   EXPECT_EQ(after_rolls("EQ:AA"), "EQ:AA FX:A");
   feed.send(plan_retirement(0, feed.view()));
-  EXPECT_EQ(feed.listing(), "FX:A");
+  EXPECT_EQ(feed.listing(), "FX:A*");
+}
+
+TEST_F(FirstFile, ThatProviderMayRollThemThroughTheSameSource) {
+  const auto night = [&](const std::string& rates) {
+    feed.account = {};
+    feed.others = {{{"FX:"}}};
+    feed.roll(closes_of("EQ:AA"));
+    feed.account.key_prefixes = {"FX:"};
+    feed.others.clear();
+    return after_rolls(rates);
+  };
+  EXPECT_EQ(night("FX:A FX:B FX:C"), "EQ:AA FX:A FX:B FX:C");
+  EXPECT_EQ(night("FX:C"), "EQ:AA FX:A* FX:B* FX:C");
 }
 
 TEST_F(FirstFile, TheyAreOnlyMarkedIfItMayNoLongerListKeys) {

@@ -84,11 +84,11 @@ bool may_fit_a_batch(const Shipment& shipment) {
          resp::kMaxTransactionBytes;
 }
 
-/// A file that changes nothing still gets a batch, which shows that its source is alive. One with no records
-/// shows no such thing.
+/// A file that changes nothing still gets a batch, which shows that its source is alive. One with no record
+/// of the feed shows no such thing.
 bool needs_no_batch(const Shipment& shipment) {
-  return shipment.file.records.size() == 0 && shipment.plan.size() == 0 &&
-         shipment.plan.declaration.empty() && shipment.marks.commands(true, true).empty();
+  return !shipment.plan.confirms_values && shipment.plan.size() == 0 && shipment.plan.declaration.empty() &&
+         shipment.marks.commands(true, true).empty();
 }
 
 }  // namespace

@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kLongestPacedBatch = std::chrono::seconds(1);
 /// Another load, or the last batches of a loader that was just stopped, may commit while this one compares.
 constexpr unsigned kMostComparisons = 16;
+/// Ends the kind of a limited publisher's roll, which no roll finishes that may leave its keys alone.
+constexpr const char* kOfSomeKeys = "-limited";
 
 /// A change to a feed. It is planned again whenever another has outdated its plan.
 struct Job {
@@ -59,9 +61,15 @@ void attempt(LiveFeed& feed, const Job& job, std::vector<ListedLoad> unfinished,
   sending.on_plan(plan.summary, from_seconds(static_cast<double>(plan.air_bytes()) / pace));
   guard_drops(plan, job.rules);
   if (sending.dry_run) return;
+  std::vector<std::string> kinds = job.kinds;
+  if (job.rules.replace && !view.may_roll("")) {
+    kinds.insert(kinds.begin(), kinds.front() + kOfSomeKeys);
+  } else if (!plan.leaves_foreign_keys) {
+    kinds.push_back(kinds.front() + kOfSomeKeys);
+  }
   std::erase_if(unfinished,
-                [&](const ListedLoad& load) { return std::ranges::count(job.kinds, load.kind) == 0; });
-  LoadMarks marks(job.title, job.kinds.front(), std::move(unfinished));
+                [&](const ListedLoad& load) { return std::ranges::count(kinds, load.kind) == 0; });
+  LoadMarks marks(job.title, kinds.front(), std::move(unfinished));
   marks.cover(view.schema, job.file, plan);
   holder.reset();
   send_plan(feed.link(), {view.schema, job.file, plan, marks, job.turns, numbers}, pace, sending);
@@ -136,7 +144,7 @@ void load_file(LiveFeed& feed, const std::filesystem::path& file, std::string_vi
   if (rules.replace) {
     kinds.insert(kinds.begin(), kind_of_load("roll", read.content, std::to_string(read.number.value())));
     for (const ListedLoad& load : unfinished_loads(feed.link())) {
-      if (is_same_old_roll(load, file, first.state.sources.size())) kinds.push_back(load.kind);
+      if (is_same_old_roll(load, first.state.sources.size())) kinds.push_back(load.kind);
     }
   }
   const auto plan = [&](const FeedView& view) {

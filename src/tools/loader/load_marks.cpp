@@ -62,10 +62,8 @@ std::string kind_of_load(std::string_view verb, const importer::FileRecords& fil
   return kind_by_hash(verb, file, loads::key_hash(source));
 }
 
-bool is_same_old_roll(const ListedLoad& load, const std::filesystem::path& file, std::size_t sources) {
-  if (!load.kind.starts_with("roll-") || load.kind.find("+keys-") == std::string::npos) return false;
-  const std::string name = name_for(file);
-  return sources == 1 || (file != "-" && load.name.starts_with(name.substr(0, name.size() - kTagDigits)));
+bool is_same_old_roll(const ListedLoad& load, std::size_t sources) {
+  return sources == 1 && load.kind.starts_with("roll-") && load.kind.find("+keys-") != std::string::npos;
 }
 
 LoadMarks::LoadMarks(const std::filesystem::path& file, std::string kind, std::vector<ListedLoad> finishes)

@@ -24,9 +24,9 @@ void send_clear(FeedLink& link, std::string_view name);
 std::string kind_of_file(const importer::FileRecords& file);
 /// So are one source's rolls with the same columns, since a roll also drops the keys that the other listed.
 std::string kind_of_load(std::string_view verb, const importer::FileRecords& file, std::string_view source);
-/// Whether a roll of the file ends one that release 0.4.0 began. That one's kind names no source, so the feed
-/// must have only one, or the file must have the same name.
-bool is_same_old_roll(const ListedLoad& load, const std::filesystem::path& file, std::size_t sources);
+/// Whether a roll ends one that release 0.4.0 began. That one's kind names no source, so the feed
+/// must have only one.
+bool is_same_old_roll(const ListedLoad& load, std::size_t sources);
 
 /// The KESTREL.LOAD commands that go with each batch of one load.
 class LoadMarks {

@@ -77,10 +77,11 @@ struct LoadPlan {
   std::vector<RecordToWrite> writes;
   std::vector<KeyToClaim> claims;
   LoadSummary summary;
-  bool confirms_values = false;  ///< It has no writes, since the feed has the values of its file.
-  std::size_t source_keys = 0;   ///< For a roll: the unmarked keys that its source had.
-  std::size_t dropped_keys = 0;  ///< Those of them that the file lacks.
-  bool drops_exported = false;   ///< Some of those came with an export.
+  bool confirms_values = false;      ///< It has no writes, since the feed has the values of its file.
+  std::size_t source_keys = 0;       ///< For a roll: the unmarked keys that its source had.
+  std::size_t dropped_keys = 0;      ///< Those of them that the file lacks.
+  bool drops_exported = false;       ///< Some of those came with an export.
+  bool leaves_foreign_keys = false;  ///< It passes over keys of its source that are another publisher's.
 
   /// The writes and then the claims are the plan's steps.
   [[nodiscard]] std::size_t size() const { return writes.size() + claims.size(); }

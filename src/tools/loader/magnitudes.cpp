@@ -58,11 +58,13 @@ void Magnitudes::add(std::size_t index, FieldIndex field, const Value& live, con
   if (move.given.size() < kLeastValues) move.given.insert(*after);
 }
 
-bool Magnitudes::is_change_of_unit(const Column& column, int power) {
+bool Magnitudes::is_change_of_unit(const Column& column, int power) const {
   const Move& move = column.moves.at(power);
   const auto share = [&](std::size_t count) {
     return static_cast<double>(count) / static_cast<double>(column.compared);
   };
+  // Numbers that were split at their thousands may all begin alike.
+  if (file_.is_wider_than_header && power <= -3 && share(move.count) >= kLeastExplained) return true;
   const bool differ = move.live.size() == kLeastValues && move.given.size() == kLeastValues;
   if (std::abs(power) == 1)
     return differ && move.count >= kLeastTenfold && share(move.count) >= kLeastExplained;

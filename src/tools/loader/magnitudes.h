@@ -39,7 +39,7 @@ class Magnitudes {
     std::map<int, Move> moves;  ///< By the power.
   };
 
-  [[nodiscard]] static bool is_change_of_unit(const Column& column, int power);
+  [[nodiscard]] bool is_change_of_unit(const Column& column, int power) const;
 
   const Schema& schema_;
   const importer::FileRecords& file_;

@@ -52,28 +52,19 @@ void check_no_remarks(const importer::FileRecords& file, std::span<const std::si
   static const RE2 kRemark(
       R"((?i)((grand|sub)[ _-]?)?(totals?|summe|gesamt|average|checksum):?|end([ _-]?of[ _-]?\w+)?|eof|trailer|footer|)"
       R"(((record|row)[ _-]?)?count:?|(records|rows):?|n/a|null|error|true|false|[.=_-]+)");
-  constexpr std::size_t kRowsThatShowValues = 3;
+  static const RE2 kDateOrZero(R"(0|\d{1,4}[-/.]\d\d?[-/.]\d{1,4})");
   const importer::RecordSet& records = file.records;
-  const auto is_bare = [&](std::size_t index) {
-    return std::ranges::count_if(records.row(index), [](const Value& value) { return has_value(value); }) ==
-           1;
-  };
-  const auto stands_apart = [&](std::size_t index) {
-    for (std::size_t other = 0; other < records.size(); ++other) {
-      if (other != index && (records.line(other) > records.line(index) || is_bare(other))) return false;
-    }
-    return records.size() > kRowsThatShowValues && file.fields.size() > 1;
-  };
-  const auto last =
-      std::ranges::max_element(new_keys, {}, [&](std::size_t index) { return records.line(index); });
+  std::size_t figures = 0;
+  for (std::size_t index = 0; index < records.size(); ++index)
+    figures += std::isdigit(static_cast<unsigned char>(records.key(index).front())) != 0 ? 1 : 0;
   for (const std::size_t index : new_keys) {
     const std::string key(records.key(index));
-    if (!RE2::FullMatch(key, kRemark) && !(index == *last && is_bare(index) && stands_apart(index))) continue;
-    throw LoadRefused(
-        Objection::kRemark,
-        fmt::format(
-            "line {} would list the new key {}, but it may be a remark. If it is a record, give --trust-file",
-            records.line(index), in_quotes(key)));
+    if (!RE2::FullMatch(key, kRemark) && (2 * figures >= records.size() || !RE2::FullMatch(key, kDateOrZero)))
+      continue;
+    throw LoadRefused(Objection::kRemark,
+                      fmt::format("line {} would list the new key {}, but it may be a remark or a spoilt "
+                                  "key. If it is a record, give --trust-file",
+                                  records.line(index), in_quotes(key)));
   }
 }
 

@@ -10,8 +10,8 @@ namespace kestrel::loader {
 void check_not_respelled(std::string_view key, std::span<const std::string_view> in_file,
                          loads::SourceNumber source, const FeedView& feed);
 
-/// None of the file's records with these indexes may read as a remark: by its key, or by being the only one
-/// with no values, at the end of the file.
+/// None of the file's records with these indexes may have a key such as TOTAL, nor one that is a date or 0
+/// among keys of another form.
 void check_no_remarks(const importer::FileRecords& file, std::span<const std::size_t> new_keys);
 
 }  // namespace kestrel::loader

@@ -9,6 +9,7 @@
 #include "base/record/text.h"
 #include "tools/loader/absences.h"
 #include "tools/loader/common_factors.h"
+#include "tools/loader/last_row.h"
 #include "tools/loader/magnitudes.h"
 #include "tools/loader/new_keys.h"
 #include "tools/loader/old_series.h"
@@ -60,7 +61,7 @@ class WritePlanner {
       : file_(file), feed_(feed), plan_(plan) {}
 
   void run(std::span<const std::string_view> keys, const LoadRules& rules) {
-    first_keys_ = first_keys_under_prefixes(keys, feed_);
+    if (feed_.may_roll("")) first_keys_ = first_keys_under_prefixes(keys, feed_);
     std::vector<FieldIndex> fields = file_.content.fields;
     if (file_.lists()) fields.push_back(mark_field(feed_));
     feed_.records.read(keys, fields, [&](std::size_t index, const std::optional<Row>& live) {
@@ -76,6 +77,7 @@ class WritePlanner {
     twins_.check();
     factors_.check();
     check_no_remarks(file_.content, new_keys_);
+    last_row_.check();
     for (const std::size_t index : new_keys_)
       check_not_respelled(keys[index], keys, file_.number.value(), feed_);
   }
@@ -89,6 +91,7 @@ class WritePlanner {
         !(file_.exported_mark && has_value(file_.content.records.row(index)[*file_.exported_mark]));
     if (!live && !is_listed) return summary.unknown.add(key);
     if (!live) new_keys_.push_back(index);
+    last_row_.add(index, live);
     if (live) twins_.add(index, *live);
     const std::uint32_t air_bytes = air_bytes_of(index, live);
     const bool may_list = is_listed && feed_.may_roll(key);
@@ -135,6 +138,7 @@ class WritePlanner {
   std::vector<std::string_view> first_keys_;
   Magnitudes magnitudes_{feed_.schema, file_.content};
   CommonFactors factors_{feed_.schema, file_.content};
+  LastRow last_row_{feed_.schema, file_.content};
   TwinColumns twins_{feed_.schema, file_.source, file_.content};
   Steadiness steadiness_{feed_.schema, file_.source, file_.content};
 };
@@ -151,7 +155,7 @@ bool has_expired(const Value& expiry, loads::Day today) {
 void plan_claim(ClaimKind kind, const std::string& source, std::string_view key, const FeedView& feed,
                 LoadPlan& plan) {
   plan.claims.push_back({kind, source, std::string(key)});
-  if (feed.listers_of(key).size() > 1 || kind == ClaimKind::kRelease) return plan.summary.kept.add(key);
+  if (feed.listers_of(key).size() > 1) return plan.summary.kept.add(key);
   if (kind == ClaimKind::kDoubt) return plan.summary.spared.add(key);
   (kind == ClaimKind::kDelete ? plan.summary.deleted : plan.summary.marked).add(key);
 }
@@ -168,7 +172,7 @@ void plan_drops(loads::SourceNumber number, std::span<const std::string_view> ke
     const std::string_view key = keys[index];
     check_is_feeds_mark(key, values->front(), feed);
     const std::optional<loads::Membership> member = feed.membership(key, number);
-    if (member && member->is_spared) return;
+    if (member && member->is_spared && member->dropped) return;
     // The grace counts only while the record shows its mark.
     const std::optional<loads::Day> dropped =
         member && has_value(values->front()) ? member->dropped : std::nullopt;
@@ -224,7 +228,10 @@ void plan_roll(const SourcedFile& file, std::span<const std::string_view> in_fil
       continue;
     if (unmarked > 0 && listers.size() == 1 && absences.of(key) == Absence::kForeign) {
       --plan.source_keys;
-      if (!feed.is_exported(key)) plan_claim(ClaimKind::kRelease, file.source.name, key, feed, plan);
+      plan.summary.kept.add(key);
+      plan.leaves_foreign_keys = true;
+      if (const auto member = feed.membership(key, number); member && !member->is_spared)
+        plan.claims.push_back({ClaimKind::kRelease, file.source.name, std::string(key)});
       continue;
     }
     if (file.content.left_out.contains(key)) {
@@ -290,7 +297,7 @@ LoadPlan plan_load(const SourcedFile& file, const LoadRules& rules, const FeedVi
     keys.push_back(file.content.records.key(index));
   LoadPlan plan{.source = file.lists() ? file.source.name : ""};
   WritePlanner(file, feed, plan).run(keys, rules);
-  plan.confirms_values = plan.writes.empty() && !keys.empty();
+  plan.confirms_values = plan.writes.empty() && plan.summary.unchanged > 0;
   if (!file.number && plan.summary.unknown.count > 0) {
     throw LoadRefused(
         Objection::kNewKeys,

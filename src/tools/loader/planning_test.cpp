@@ -187,12 +187,11 @@ TEST_F(Upgrade, ASeriesThatWasRolledByPrefixIsAdoptedInParts) {
   EXPECT_EQ(feed.listing(), "A B C D EQ:A EQ:B* FX:A");
 }
 
-TEST(UnfinishedRoll, OfAnEarlierReleaseIsEndedByTheOnlySourceOrTheSameFile) {
+TEST(UnfinishedRoll, OfAnEarlierReleaseIsEndedByTheOnlySource) {
   const ListedLoad old{"day.csv@123456", "roll-0123456789abcdef+keys-0123456789abcdef"};
-  EXPECT_TRUE(is_same_old_roll(old, "next.csv", 1));
-  EXPECT_TRUE(is_same_old_roll(old, "files/day.csv", 2));
-  EXPECT_FALSE(is_same_old_roll(old, "next.csv", 2));
-  EXPECT_FALSE(is_same_old_roll({old.name, "roll-0123456789abcdef"}, "day.csv", 1));
+  EXPECT_TRUE(is_same_old_roll(old, 1));
+  EXPECT_FALSE(is_same_old_roll(old, 2));
+  EXPECT_FALSE(is_same_old_roll({old.name, "roll-0123456789abcdef"}, 1));
 }
 
 TEST(FileThatWasRead, IsNotPlannedUnderAnotherScale) {

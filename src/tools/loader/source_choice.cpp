@@ -5,6 +5,7 @@
 
 #include "base/record/drop_mark.h"
 #include "base/record/text.h"
+#include "tools/importer/exports.h"
 #include "tools/importer/source_options.h"
 #include "tools/loader/old_series.h"
 #include "tools/loader/planning.h"
@@ -77,10 +78,13 @@ SourcedFile read_by_fit(const importer::InputFile& file, bool replace, const imp
   const Fit old = fit_of(file, correction.has_value(), true, options, feed);
   if (!old.fitting.empty()) return read_as(old.fitting.front(), file, replace, options, feed);
   try {
-    if (correction && !replace && !options.alone) {
+    if (correction && !replace && !options.alone && !importer::is_export(file, feed.schema)) {
       std::vector<importer::Source> declared;
-      for (const loads::SourceNumber number : fit.others.empty() ? old.others : fit.others)
-        declared.push_back(feed.source(number));
+      for (const loads::SourceNumber number : fit.others.empty() ? old.others : fit.others) {
+        if (std::optional<importer::Source> source = feed.readable_source(number))
+          declared.push_back(std::move(*source));
+      }
+      std::erase_if(declared, importer::is_source_of_export);
       importer::add_declared_meanings(*correction, declared, feed.schema, options);
     }
   } catch (const InputError& error) {

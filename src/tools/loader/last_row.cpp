@@ -1,0 +1,119 @@
+#include "tools/loader/last_row.h"
+
+#include <fmt/format.h>
+#include <re2/re2.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/record/text.h"
+#include "tools/loader/load_plan.h"
+
+namespace kestrel::loader {
+namespace {
+
+/// Fewer records show nothing that is usual in their file.
+constexpr std::size_t kRecordsThatShowAHabit = 10;
+
+bool has_lost_a_digit(const Value& live, const Value& given) {
+  const auto* before = std::get_if<std::int64_t>(&live);
+  const auto* after = std::get_if<std::int64_t>(&given);
+  return before != nullptr && after != nullptr && *after > 0 && *after < *before / 5;
+}
+
+bool is_written_as_label(const Value& value) {
+  const auto* text = std::get_if<std::string>(&value);
+  return text != nullptr &&
+         (text->starts_with('#') || text->starts_with('*') || text->find(':') != std::string::npos);
+}
+
+/// A count may take in the header and its own line.
+bool counts_records(const std::string& cell, std::size_t records) {
+  static const RE2 kCount(R"((\d+)(?:\.0+)?(?: \w+)?)");
+  std::uint64_t count = 0;
+  return RE2::FullMatch(cell, kCount, &count) && count >= records && count <= records + 2;
+}
+
+}  // namespace
+
+LastRow::LastRow(const Schema& schema, const importer::FileRecords& file)
+    : schema_(schema), file_(file), columns_(file.fields.size()) {
+  for (std::size_t index = 0; index < file.records.size(); ++index) {
+    if (file.records.line(index) > file.records.line(index_)) index_ = index;
+  }
+}
+
+void LastRow::add(std::size_t index, const std::optional<Row>& live) {
+  if (index == index_) {
+    live_ = live;
+    return;
+  }
+  const Row row = file_.records.row(index);
+  for (std::size_t at = 0; at < columns_.size(); ++at) {
+    Column& column = columns_[at];
+    const Value& given = row[file_.fields[at]];
+    column.filled += has_value(given) ? 1 : 0;
+    column.changed += live && (*live)[at] != given ? 1 : 0;
+    column.shrunk += live && has_lost_a_digit((*live)[at], given) ? 1 : 0;
+    column.labels += is_written_as_label(given) ? 1 : 0;
+    if (const auto* number = std::get_if<std::int64_t>(&given)) {
+      column.sum += static_cast<double>(*number);
+      if (!column.first) column.first = *number;
+      column.varies = column.varies || column.first != *number;
+    }
+  }
+}
+
+bool LastRow::is_trailer() const {
+  static const RE2 kLabel("(?i)trl|trailer|end|eof|count|totals?|sum|avg|average");
+  const Row row = file_.records.row(index_);
+  const std::size_t others = file_.records.size() - 1;
+  std::size_t gaps = 0;
+  std::size_t sums = 0;
+  bool counts = false;
+  bool renames = false;
+  bool labels = false;
+  for (std::size_t at = 0; at < columns_.size(); ++at) {
+    const Column& column = columns_[at];
+    const Value& given = row[file_.fields[at]];
+    if (live_ && (*live_)[at] == given) continue;
+    gaps += !has_value(given) && column.filled == others ? 1 : 0;
+    counts = counts || counts_records(format_value(schema_.fields[file_.fields[at]], given), others);
+    renames = renames ||
+              (live_ && std::holds_alternative<std::string>((*live_)[at]) && 10 * column.changed < others);
+    labels = labels || (is_written_as_label(given) && column.labels == 0);
+    if (const auto* number = std::get_if<std::int64_t>(&given); number != nullptr && column.varies) {
+      const auto is_near = [&](double other) { return std::abs(static_cast<double>(*number) - other) < 1; };
+      sums += std::abs(static_cast<double>(*number)) >= 100 &&
+                      (is_near(column.sum) || is_near(column.sum / static_cast<double>(column.filled)))
+                  ? 1
+                  : 0;
+    }
+  }
+  if (others > 1 && gaps + sums > 0 && RE2::FullMatch(std::string(file_.records.key(index_)), kLabel))
+    return true;
+  if (others > 2 && !live_ && gaps > 1 && gaps == columns_.size()) return true;
+  return others >= kRecordsThatShowAHabit &&
+         (sums > 1 || (gaps > 0 && (counts || renames || sums > 0)) || (renames && labels));
+}
+
+bool LastRow::is_cut() const {
+  const auto at =
+      static_cast<std::size_t>(std::ranges::find(file_.fields, file_.unended_field) - file_.fields.begin());
+  return live_ && at < columns_.size() && file_.records.size() > kRecordsThatShowAHabit &&
+         has_lost_a_digit((*live_)[at], file_.records.row(index_)[file_.fields[at]]) &&
+         10 * columns_[at].shrunk < file_.records.size();
+}
+
+void LastRow::check() const {
+  if (file_.records.size() == 0 || (!is_trailer() && !is_cut())) return;
+  throw LoadRefused(
+      Objection::kRemark,
+      fmt::format("the last record, {} on line {}, {}. If it is right, give --trust-file",
+                  in_quotes(file_.records.key(index_)), file_.records.line(index_),
+                  is_cut() ? "has no line break and ends with far less than the feed's number, so the file "
+                             "may be cut short"
+                           : "is so unlike the others and the feed's that it may be a trailer or a remark"));
+}
+
+}  // namespace kestrel::loader

@@ -1,0 +1,40 @@
+// Judges a file's last record, which may be a trailer that fits every column, or may have been cut.
+#pragma once
+
+#include "tools/importer/source_reader.h"
+
+namespace kestrel::loader {
+
+class LastRow {
+ public:
+  /// Both must outlive it.
+  LastRow(const Schema& schema, const importer::FileRecords& file);
+
+  /// For each of the file's records. `live` has the feed's value for each of the file's fields.
+  void add(std::size_t index, const std::optional<Row>& live);
+  /// Throws LoadRefused if it has two signs of a trailer, or its last number seems to lack digits.
+  void check() const;
+
+ private:
+  /// What the other records have in one of the file's fields.
+  struct Column {
+    std::size_t filled = 0;
+    std::size_t changed = 0;
+    std::size_t shrunk = 0;
+    std::size_t labels = 0;
+    double sum = 0;
+    std::optional<std::int64_t> first;
+    bool varies = false;
+  };
+
+  [[nodiscard]] bool is_trailer() const;
+  [[nodiscard]] bool is_cut() const;
+
+  const Schema& schema_;
+  const importer::FileRecords& file_;
+  std::size_t index_ = 0;
+  std::optional<Row> live_;
+  std::vector<Column> columns_;
+};
+
+}  // namespace kestrel::loader
