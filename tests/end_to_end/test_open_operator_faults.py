@@ -242,12 +242,16 @@ def test_a_repeated_restore_leaves_a_way_back_on_every_server(make_feed, tmp_pat
         logs = [each.log.read_text().split("restored to version") for each in feed.servers]
         return all(len(log) > restores for log in logs) and any("majority to join" in log[-1] for log in logs)
 
+    def stalls_a_restore(count):
+        """A server may not answer while it tries to join, and the command then asks to be run again."""
+        words = ["restore", tmp_path / "backup", "--clear-air", "--no-login"]
+        with running(KESTREL, *words, "--config", first.config) as restore:
+            wait_until(lambda: has_stalled(count) or restore.poll() is not None, "the restore's effect")
+        return has_stalled(count)
+
     with dropping("tcp dport { %s }" % ", ".join(str(each.port + 3) for each in feed.servers)):
         for count in (1, 2):
-            with running(
-                KESTREL, "restore", tmp_path / "backup", "--config", first.config, "--clear-air", "--no-login"
-            ):
-                wait_until(lambda: has_stalled(count), "a restored log that nobody can join")
+            wait_until(lambda: stalls_a_restore(count), "a restored log that nobody can join")
     feed.wait_until_healthy()
     feed.kill()
     for server in feed.servers:
