@@ -10,6 +10,8 @@ In one run that server's own copy also led to the backup, so taking the advice w
 
 **Cause.** `keep_discards` runs only once a log has opened. It then puts the first restore's checkpoint and log in one folder with the earlier history's, which they outrank.
 
-**Fix.** None yet. Each history should be kept apart.
+**Fix.** Whatever is later than the last log that the disk has served goes into a folder of its own, `never-served`.
 
-**Test.** `test_a_repeated_restore_leaves_a_way_back_on_every_server`, expected to fail.
+**Left.** A disk that had lost its log cannot tell, and keeps all its checkpoints together.
+
+**Test.** `test_a_repeated_restore_leaves_a_way_back_on_every_server`.

@@ -230,7 +230,6 @@ def test_a_rebuild_with_the_first_servers_lets_no_removed_one_back_in(make_feed,
         pytest.fail("the removed server's bundle has taken a backup")
 
 
-@known_fault("the discards mix the log that was given up with that of a restore which never went on")
 def test_a_repeated_restore_leaves_a_way_back_on_every_server(make_feed, tmp_path):
     feed = make_feed(servers=3)
     first = feed.servers[0]

@@ -49,9 +49,13 @@ void keep_discards(const ClusterSettings& settings, const LogFolder& folder, con
   const fs::path kept = settings.discard_folder / fmt::format("for-{}", head.origin);
   os::make_folder(kept);
   permissions(kept, fs::perms::owner_all);
-  for (const fs::path& member : members) keep_member(member, kept / "log" / member.filename());
+  // A restore that never went on here would outrank the history that the operator wants back.
+  const LineageRank served = last_opened(members).value_or(LineageRank{UINT64_MAX, UINT64_MAX});
+  const auto home = [&](bool is_later) { return is_later ? kept / "never-served" : kept; };
+  for (const fs::path& member : members)
+    keep_member(member, home(origin_of(member) > served.origin) / "log" / member.filename());
   for (const StoredCheckpoint& each : checkpoints)
-    keep_file(each.path, kept / "checkpoints" / each.path.filename());
+    keep_file(each.path, home(each.state.lineage > served.lineage) / "checkpoints" / each.path.filename());
   if (exists(settings.heard_file)) keep_file(settings.heard_file, kept / settings.heard_file.filename());
   sync_tree(kept);
   spdlog::warn("log: this disk holds a history that the feed does not go on from. It is kept in {}",

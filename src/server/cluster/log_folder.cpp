@@ -114,12 +114,6 @@ std::optional<Lineage> marked_origin(const fs::path& member) {
   return std::nullopt;
 }
 
-std::optional<Lineage> origin_of(const fs::path& member) {
-  if (const std::optional<Lineage> marked = marked_origin(member)) return marked;
-  const std::optional<StoredLog> log = read_member(member, LogFolder::Accept::kDamagedToo);
-  return log ? std::optional(log->position.lineage) : std::nullopt;
-}
-
 std::uint64_t room_in(const fs::path& folder) {
   constexpr fsfilcnt_t kFilesOfAMember = 32;
   struct statvfs disk {};
@@ -135,6 +129,12 @@ bool keep_better(std::optional<StoredLog>& best, std::optional<StoredLog> other)
 }
 
 }  // namespace
+
+std::optional<Lineage> origin_of(const fs::path& member) {
+  if (const std::optional<Lineage> marked = marked_origin(member)) return marked;
+  const std::optional<StoredLog> log = read_member(member, LogFolder::Accept::kDamagedToo);
+  return log ? std::optional(log->position.lineage) : std::nullopt;
+}
 
 void sync_tree(const fs::path& folder) {
   for (const auto& item : fs::recursive_directory_iterator(folder)) {
@@ -241,6 +241,19 @@ std::vector<fs::path> LogFolder::members_of_other_sites(const fs::path& own, Lin
     return folder == own || origin_of(folder).value_or(site) == site;
   });
   return folders;
+}
+
+std::optional<LineageRank> last_opened(const std::vector<fs::path>& members) {
+  // A log that opens removes all others, and a restore outranks it. So it has the earliest origin.
+  std::optional<LineageRank> last;
+  for (const fs::path& member : members) {
+    const std::optional<StoredLog> log = read_member(member, LogFolder::Accept::kDamagedToo);
+    if (!log) continue;
+    if (!log->damage.empty()) return std::nullopt;
+    const LineageRank rank{log->position.lineage, log->position.branch};
+    if (!last || rank.origin < last->origin || (rank.origin == last->origin && rank > *last)) last = rank;
+  }
+  return last;
 }
 
 void LogFolder::drop_failed_attempts() {

@@ -67,4 +67,10 @@ class LogFolder {
   os::Descriptor lock_;
 };
 
+/// Of the log in a member's folder.
+std::optional<Lineage> origin_of(const std::filesystem::path& member);
+/// The last history that one of those members has served, and the lineage that their logs reach in it.
+/// Nothing if one is damaged.
+std::optional<LineageRank> last_opened(const std::vector<std::filesystem::path>& members);
+
 }  // namespace kestrel::cluster
