@@ -10,6 +10,7 @@ nor in 200 s.
 A learner is never evicted while its supervisor answers.
 
 **Fix.** A leader offers its place when a write has waited for half a second while two of its connections had more to send than the network took.
+Offers alone failed in 4 of 6 runs at 600 kbit/s, since they wait behind the backlog. So after two vain offers, or one and a failed write, it ends its member, provided that a majority of the servers vote without it.
 A learner whose link has held its copy under 1 MB/s for 5 s says so. It then joins last, and one with a sound link may take its seat.
 A fixed time for each learner would have made large logs evict each other. In one run each, the longest stops were 2 s and 8.5 s.
 

@@ -137,7 +137,6 @@ def test_a_distant_server_takes_a_write_of_a_key_that_others_write(make_sites): 
         pytest.fail(f"the distant server acknowledged {sum(tries.result())} of 6 writes")
 
 
-@known_fault("etcd's election timeout is 200 ms, however far apart the servers are")
 def test_three_distant_sites_go_on_without_the_one_that_leads_the_log(make_sites):  # noqa: F811
     sites = make_sites("1,1,1", "240,240,240")
     lost = etcd_leader(sites.feed)

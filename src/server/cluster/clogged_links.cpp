@@ -22,14 +22,13 @@
 namespace kestrel::cluster {
 namespace {
 
-/// A connection that a member has accepted.
-struct AcceptedLink {
+struct TcpLink {
   ino_t inode = 0;
   bool nearly_full = false;
   tcp_info traffic{};
 };
 
-bool ask_for_sockets(const os::Descriptor& kernel, std::uint8_t family, std::uint16_t port) {
+bool ask_for_sockets(const os::Descriptor& kernel, std::uint8_t family, const inet_diag_sockid& ports) {
   const struct {
     nlmsghdr header;
     inet_diag_req_v2 body;
@@ -41,13 +40,13 @@ bool ask_for_sockets(const os::Descriptor& kernel, std::uint8_t family, std::uin
              .idiag_ext = (1U << (INET_DIAG_SKMEMINFO - 1U)) | (1U << (INET_DIAG_INFO - 1U)),
              // When a cut link comes back, a dead peer's late FIN may arrive while the write stays stuck.
              .idiag_states = (1U << BPF_TCP_ESTABLISHED) | (1U << BPF_TCP_CLOSE_WAIT),
-             .id = {.idiag_sport = htons(port)}}};
+             .id = ports}};
   return send(kernel.get(), &request, sizeof request, 0) > 0;
 }
 
-AcceptedLink read_link(nlmsghdr& socket) {
+TcpLink read_link(nlmsghdr& socket) {
   auto* const heading = static_cast<inet_diag_msg*>(NLMSG_DATA(&socket));
-  AcceptedLink link{heading->idiag_inode};
+  TcpLink link{heading->idiag_inode};
   auto left = static_cast<int>(socket.nlmsg_len - NLMSG_SPACE(sizeof(inet_diag_msg)));
   for (auto* item = reinterpret_cast<rtattr*>(heading + 1); RTA_OK(item, left); item = RTA_NEXT(item, left)) {
     if (item->rta_type == INET_DIAG_INFO)
@@ -61,11 +60,11 @@ AcceptedLink read_link(nlmsghdr& socket) {
   return link;
 }
 
-void list_links(std::uint8_t family, std::uint16_t port, std::vector<AcceptedLink>& links) {
+void list_links(std::uint8_t family, const inet_diag_sockid& ports, std::vector<TcpLink>& links) {
   const int opened = socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG);
   if (opened < 0) return;
   const os::Descriptor kernel(opened, "cannot list the member's connections");
-  if (!ask_for_sockets(kernel, family, port)) return;
+  if (!ask_for_sockets(kernel, family, ports)) return;
   std::vector<nlmsghdr> buffer(2048);
   while (true) {
     auto left = recv(kernel.get(), buffer.data(), buffer.size() * sizeof(nlmsghdr), 0);
@@ -77,10 +76,12 @@ void list_links(std::uint8_t family, std::uint16_t port, std::vector<AcceptedLin
   }
 }
 
-std::vector<AcceptedLink> links_on(std::uint16_t port) {
-  std::vector<AcceptedLink> links;
-  list_links(AF_INET, port, links);
-  list_links(AF_INET6, port, links);  // Go listens on every IPv4 address through an IPv6 socket.
+/// A port of zero stands for any.
+std::vector<TcpLink> links_on(std::uint16_t own_port, std::uint16_t far_port = 0) {
+  const inet_diag_sockid ports{.idiag_sport = htons(own_port), .idiag_dport = htons(far_port)};
+  std::vector<TcpLink> links;
+  list_links(AF_INET, ports, links);
+  list_links(AF_INET6, ports, links);  // Go listens on every IPv4 address through an IPv6 socket.
   return links;
 }
 
@@ -109,13 +110,20 @@ void visit_sockets(pid_t member, std::uint16_t port, const std::function<void(in
 }  // namespace
 
 bool has_clogged_link(std::uint16_t member_port) {
-  return std::ranges::any_of(links_on(member_port), &AcceptedLink::nearly_full);
+  return std::ranges::any_of(links_on(member_port), &TcpLink::nearly_full);
 }
 
 std::size_t count_backlogs(std::uint16_t member_port) {
-  return std::ranges::count_if(links_on(member_port), [](const AcceptedLink& link) {
+  return std::ranges::count_if(links_on(member_port), [](const TcpLink& link) {
     return link.traffic.tcpi_notsent_bytes > link.traffic.tcpi_snd_mss;
   });
+}
+
+Duration longest_round_trip(std::uint16_t far_port) {
+  std::uint32_t longest = 0;
+  for (const TcpLink& link : links_on(0, far_port))
+    longest = std::max(longest, std::min(link.traffic.tcpi_min_rtt, link.traffic.tcpi_rtt));
+  return std::chrono::microseconds(longest);
 }
 
 bool limit_clogs(pid_t member, std::uint16_t member_port, Duration patience) {
@@ -128,13 +136,19 @@ bool limit_clogs(pid_t member, std::uint16_t member_port, Duration patience) {
   return limited;
 }
 
+void drop_backlogs_at_end(pid_t member, std::uint16_t member_port) {
+  const linger at_once{.l_onoff = 1};
+  visit_sockets(member, member_port,
+                [&](int socket) { setsockopt(socket, SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once); });
+}
+
 void thin_crowd(pid_t member, std::uint16_t member_port) {
-  std::vector<AcceptedLink> links = links_on(member_port);
+  std::vector<TcpLink> links = links_on(member_port);
   if (links.size() <= kMostMemberLinks) return;
-  std::ranges::sort(links, {}, [](const AcceptedLink& link) { return link.traffic.tcpi_bytes_acked; });
+  std::ranges::sort(links, {}, [](const TcpLink& link) { return link.traffic.tcpi_bytes_acked; });
   links.resize(links.size() - kMostMemberLinks);
   std::set<ino_t> unwanted;
-  for (const AcceptedLink& link : links) unwanted.insert(link.inode);
+  for (const TcpLink& link : links) unwanted.insert(link.inode);
   visit_sockets(member, member_port, [&](int socket) {
     struct stat status {};
     if (fstat(socket, &status) == 0 && unwanted.contains(status.st_ino)) shutdown(socket, SHUT_RDWR);

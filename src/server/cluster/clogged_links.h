@@ -22,6 +22,11 @@ bool limit_clogs(pid_t member, std::uint16_t member_port, Duration patience);
 
 /// How many of those connections have more to send than the network takes.
 std::size_t count_backlogs(std::uint16_t member_port);
+/// Otherwise the others would go on hearing that child's heartbeats after its end.
+void drop_backlogs_at_end(pid_t member, std::uint16_t member_port);
+
+/// Among this machine's connections to that port, each at its quickest. So load does not pass for distance.
+Duration longest_round_trip(std::uint16_t far_port);
 
 /// Four other members need under half as many.
 inline constexpr std::size_t kMostMemberLinks = 100;

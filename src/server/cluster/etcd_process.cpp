@@ -16,6 +16,7 @@
 #include "base/os/file.h"
 #include "base/os/udp_address.h"
 #include "base/record/text.h"
+#include "server/cluster/clogged_links.h"
 #include "server/etcd_log/etcd_log.h"
 
 namespace kestrel::cluster {
@@ -37,6 +38,14 @@ void write_certificates(const std::filesystem::path& folder, const PeerCertifica
                  os::kPrivateFile);
 }
 
+/// A new leader steps down unless a quorum answers within this. The supervisor has just called the others.
+Duration election_timeout(const ClusterSettings& settings) {
+  Duration farthest{};
+  for (const config::ServerAddress& server : settings.members)
+    farthest = std::max(farthest, longest_round_trip(server.supervisor_port));
+  return std::clamp<Duration>(2 * farthest, std::chrono::milliseconds(200), std::chrono::seconds(2));
+}
+
 std::vector<std::string> command_line(const ClusterSettings& settings, const EtcdLaunch& launch) {
   const config::ServerAddress& self = settings.members[settings.self];
   return {
@@ -53,7 +62,9 @@ std::vector<std::string> command_line(const ClusterSettings& settings, const Etc
       fmt::format("--initial-cluster-state={}", launch.seeds ? "new" : "existing"),
       fmt::format("--initial-cluster-token={:x}", etcd_log::unique_number()),
       // etcd's own check refuses a learner while any voter is down, and for 5 s after any start.
-      "--strict-reconfig-check=false", "--heartbeat-interval=20", "--election-timeout=200", "--pre-vote",
+      "--strict-reconfig-check=false", "--heartbeat-interval=20",
+      fmt::format("--election-timeout={}", election_timeout(settings) / std::chrono::milliseconds(1)),
+      "--pre-vote",
       // etcd keeps this many entries in memory, and 5,000 more.
       "--snapshot-count=1000", "--max-wals=2",
       fmt::format("--quota-backend-bytes={}", etcd_log::kEtcdQuotaBytes),

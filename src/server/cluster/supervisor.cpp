@@ -37,7 +37,7 @@ constexpr Duration kSlowSync = etcd_log::kSlowCommit / 2;
 constexpr Duration kMeasureInterval = std::chrono::seconds(1);
 /// If every disk is slow, etcd's leadership goes round once in this time.
 constexpr Duration kYieldInterval = std::chrono::seconds(30);
-constexpr int kMostOffers = 4;
+constexpr int kMostVainOffers = 2;
 
 bool was_passed_on(const std::optional<MemberStatus>& status) { return status && status->heard_through; }
 
@@ -371,12 +371,21 @@ class Supervisor::Parts {
     });
     int backlogged = 0;
     while (probing_.wait_for(kCalmInterval) != std::future_status::ready) {
-      if (count_backlogs(member_port()) >= 2 && ++backlogged >= 2) yield_for_slow_link();
+      if (count_backlogs(member_port()) >= 2 && ++backlogged == 2) yield_for_slow_link();
       const MemberStatuses statuses = links_.ask_all();
       if (has_lost_quorum_for_good(voters(), statuses)) return false;
     }
     const std::optional<Duration> timed = probing_.get();
     const bool wrote = timed.has_value();
+    if (wrote && vain_offers_ > 0) {
+      // One member may have all of the link, and keep the commits quick.
+      if (count_backlogs(member_port()) > 0) {
+        yield_for_slow_link();
+      } else {
+        vain_offers_ = 0;
+      }
+    }
+    if (vain_offers_ >= (wrote ? kMostVainOffers : 1)) leave_slow_link();
     const Duration took = timed.value_or(kProbeTimeout);
     std::shift_right(probes_.begin(), probes_.end(), 1);
     probes_.front() = took;
@@ -412,9 +421,34 @@ class Supervisor::Parts {
   /// while it offers its place, which lets that link drain.
   void yield_for_slow_link() {
     if (!open_ || status_.get().follows || os::local_now() < unburden_not_before_) return;
-    unburden_not_before_ = os::local_now() + kYieldInterval;
     spdlog::warn("this server's link cannot carry the log: offering etcd's leadership to another member");
-    for (int offer = 0; offer < kMostOffers && !hand_over_leadership();) ++offer;
+    if (hand_over_leadership()) {
+      rest_from_offers();
+    } else {
+      ++vain_offers_;
+    }
+  }
+
+  void rest_from_offers() {
+    vain_offers_ = 0;
+    unburden_not_before_ = os::local_now() + kYieldInterval;
+  }
+
+  /// Ends this member if the others can elect a leader without it. They would soon stop too, and then have to
+  /// copy the log through that link.
+  void leave_slow_link() {
+    rest_from_offers();
+    const auto status = member_->client->status(kCallTimeout);
+    if (!status || status->leader() != status->header().member_id()) return;
+    const ServerSet all = voters().latest;
+    const MemberStatuses statuses = links_.ask_all();
+    ServerSet others;
+    for (std::size_t server = 0; server < statuses.size(); ++server)
+      others[server] =
+          server != settings_.self && statuses[server] && statuses[server]->phase == Phase::kVoting;
+    if ((others & all).count() < majority_of(statuses.size())) return;
+    drop_backlogs_at_end(member_->process.id(), member_port());
+    throw std::runtime_error("its link is too slow to lead the log");
   }
 
   /// The fault may as well be the learner's, and then the leadership must not go round all the time.
@@ -492,6 +526,7 @@ class Supervisor::Parts {
   etcd_log::SlowSpell slow_spell_;
   Instant yield_not_before_;
   Instant unburden_not_before_;
+  int vain_offers_ = 0;
   Instant measure_not_before_;
   Instant heed_doubt_not_before_;
   std::jthread thread_;
