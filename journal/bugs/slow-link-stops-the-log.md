@@ -9,7 +9,7 @@ nor in 200 s.
 **Cause.** By reading, a leader gives way for a slow disk but not for a slow link, and the others must then copy its log through that link.
 A learner is never evicted while its supervisor answers.
 
-**Fix.** A leader offers its place when a write has waited for half a second while two of its connections had more to send than the network took.
+**Fix.** A leader offers its place when writes have waited, twice within 3 s, while two of its connections had more to send than the network took.
 Offers alone failed in 4 of 6 runs at 600 kbit/s, since they wait behind the backlog. So after two vain offers, or one and a failed write, it ends its member, provided that a majority of the servers vote without it.
 A learner whose link has held its copy under 1 MB/s for 5 s says so. It then joins last, and one with a sound link may take its seat.
 A fixed time for each learner would have made large logs evict each other. In one run each, the longest stops were 2 s and 8.5 s.

@@ -37,6 +37,7 @@ constexpr Duration kSlowSync = etcd_log::kSlowCommit / 2;
 constexpr Duration kMeasureInterval = std::chrono::seconds(1);
 /// If every disk is slow, etcd's leadership goes round once in this time.
 constexpr Duration kYieldInterval = std::chrono::seconds(30);
+constexpr Duration kBacklogMemory = std::chrono::seconds(3);
 constexpr int kMostVainOffers = 2;
 
 bool was_passed_on(const std::optional<MemberStatus>& status) { return status && status->heard_through; }
@@ -369,23 +370,14 @@ class Supervisor::Parts {
       const Instant began = os::local_now();
       return client->probe(kProbeTimeout) ? std::optional(os::local_now() - began) : std::nullopt;
     });
-    int backlogged = 0;
     while (probing_.wait_for(kCalmInterval) != std::future_status::ready) {
-      if (count_backlogs(member_port()) >= 2 && ++backlogged == 2) yield_for_slow_link();
+      if (is_backlogged_again() && vain_offers_ == 0) yield_for_slow_link();
       const MemberStatuses statuses = links_.ask_all();
       if (has_lost_quorum_for_good(voters(), statuses)) return false;
     }
     const std::optional<Duration> timed = probing_.get();
     const bool wrote = timed.has_value();
-    if (wrote && vain_offers_ > 0) {
-      // One member may have all of the link, and keep the commits quick.
-      if (count_backlogs(member_port()) > 0) {
-        yield_for_slow_link();
-      } else {
-        vain_offers_ = 0;
-      }
-    }
-    if (vain_offers_ >= (wrote ? kMostVainOffers : 1)) leave_slow_link();
+    if (vain_offers_ > 0) follow_up_offer(wrote);
     const Duration took = timed.value_or(kProbeTimeout);
     std::shift_right(probes_.begin(), probes_.end(), 1);
     probes_.front() = took;
@@ -427,6 +419,19 @@ class Supervisor::Parts {
     } else {
       ++vain_offers_;
     }
+  }
+
+  bool is_backlogged_again() {
+    if (count_backlogs(member_port()) < 2) return false;
+    const Instant now = os::local_now();
+    return now < std::exchange(backlog_counts_until_, now + kBacklogMemory);
+  }
+
+  /// A write that commits proves nothing, since one member may have all of the link.
+  void follow_up_offer(bool wrote) {
+    if (wrote && count_backlogs(member_port()) == 0) vain_offers_ = 0;
+    if (wrote && vain_offers_ > 0) yield_for_slow_link();
+    if (!wrote || vain_offers_ >= kMostVainOffers) leave_slow_link();
   }
 
   void rest_from_offers() {
@@ -526,6 +531,7 @@ class Supervisor::Parts {
   etcd_log::SlowSpell slow_spell_;
   Instant yield_not_before_;
   Instant unburden_not_before_;
+  Instant backlog_counts_until_;
   int vain_offers_ = 0;
   Instant measure_not_before_;
   Instant heed_doubt_not_before_;
