@@ -239,7 +239,9 @@ def test_a_repeated_restore_leaves_a_way_back_on_every_server(make_feed, tmp_pat
 
     def has_stalled(restores):
         logs = [each.log.read_text().split("restored to version") for each in feed.servers]
-        return all(len(log) > restores for log in logs) and any("majority to join" in log[-1] for log in logs)
+        # A restore passes over its own server while that is still starting again from the last one.
+        restarted = all(len(log) > restores and "loaded" in log[-1] for log in logs)
+        return restarted and any("majority to join" in log[-1] for log in logs)
 
     def stalls_a_restore(count):
         """A server may not answer while it tries to join, and the command then asks to be run again."""
