@@ -220,7 +220,8 @@ DraftedRules draft_valuation(const importer::InputFile& file, const importer::So
   nlohmann::ordered_json rules = {{"price", nlohmann::json::array()},
                                   {"no_value", nlohmann::ordered_json::array({"0"})}};
   const RuleColumn* currency = currencies.empty() ? nullptr : currencies.data();
-  const std::string doubt = named.empty() ? doubt_on_currency(source, prices, currency) : "";
+  const std::string doubt =
+      named.empty() || named == "GBP" ? doubt_on_currency(source, prices, currency) : "";
   if (!doubt.empty()) return propose_none(doubt);
   if (named.empty() && currency != nullptr && currency->field->type != FieldType::kText)
     return propose_none(in_quotes(currency->field->name) + " holds no currencies' codes");

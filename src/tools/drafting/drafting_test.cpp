@@ -441,6 +441,7 @@ TEST_F(Draft, TakesNoPenceForPounds) {
   for (const char* rows : {"VOD,70.5,GBP\n", "VOD.L,70.5,GBP\nIBM,200,USD\n"})
     EXPECT_EQ(rules_for(header + rows), "") << rows;
   EXPECT_THAT(notes, HasSubstr("may be pence"));
+  EXPECT_EQ(rules_for("symbol,Price (GBP)\n,GBp\nAAA,1050\nBBB,5\n"), "");
   for (const char* rows : {"VOD.L,0.7,GBP\nBP.L,4.5,GBP\nAZN.L,120,GBP\n", "VOD.L,70.5,GBX\nVUSA.L,90,GBP\n"})
     EXPECT_NE(rules_for(header + rows), "") << rows;
 }
@@ -488,7 +489,7 @@ TEST_F(Draft, KeepsAProvidersSpellingsForItsFilesAlone) {
 TEST_F(Draft, RefusesAFirstFileThatSaysThatItIsShort) {
   const std::string table = "symbol,bid\nAAA,1\nBBB,2\n";
   for (const char* line :
-       {"Record count: 30", "(1000 rows)", "Page 1 of 2", "Error: out of memory", "<html>Timeout</html>"}) {
+       {"Record count: 3", "(1000 rows)", "Page 1 of 2", "Error: out of memory", "<html>Timeout</html>"}) {
     EXPECT_THAT(drafted(table + line), HasSubstr("may be cut short")) << line;
     EXPECT_NO_THROW(draft_schema(saved(table + line), {.trusted = true}));
   }

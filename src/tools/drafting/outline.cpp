@@ -231,15 +231,17 @@ class Outliner {
     const auto fits = [&](const std::string& it) { return csv::LinePattern(it).matches(line, records_); };
     const Names earlier = kept_ == nullptr ? Names() : kept_->*place;
     const auto found = std::ranges::find_if(earlier, fits);
+    std::string pattern = found == earlier.end() ? new_pattern(row, place) : *found;
+    const bool is_settled =
+        found != earlier.end() || options_.trusted || pattern.find("<count+") != std::string::npos;
     // Where pages are printed among the records, only the last line tells.
     const bool may_tell = place == &importer::Source::below ||
                           (place == &importer::Source::above && outline_.source.between.empty());
-    if (may_tell && found == earlier.end() && !options_.trusted && tells_of_short_file(line, records_)) {
+    if (may_tell && !is_settled && tells_of_short_file(line, records_)) {
       throw InputError(fmt::format(
           "line {} has {} beside {} records, so the file may be cut short. If it is whole, give --trust-file",
           row.line, in_quotes(line), records_));
     }
-    std::string pattern = found == earlier.end() ? new_pattern(row, place) : *found;
     outline_.notes.push_back(fmt::format("Took line {} for no record: {}", row.line, in_quotes(pattern)));
     return pattern;
   }

@@ -30,13 +30,12 @@ bool tells_of_short_file(const std::string& line, std::uint64_t records) {
       R"((?i)(?:total |number of )?(?:record|row)s?(?: count| in file)?[:=, ]+(\d+))");
   static const RE2 kCountFirst(R"((?i)\(?(\d+) (?:records|rows)(?: affected.*)?\)?)");
   std::string plain = line;
-  RE2::GlobalReplace(&plain, R"(,(\d{3}))", R"(\1)");
+  RE2::GlobalReplace(&plain, R"((\d), ?(\d{3}))", R"(\1\2)");
   std::uint64_t shown = 0;
   std::uint64_t all = 0;
   if (RE2::FullMatch(plain, kPart, &shown, &all)) return shown < all;
-  // A count may take in the header and its own line.
   if (RE2::FullMatch(plain, kCountLast, &all) || RE2::FullMatch(plain, kCountFirst, &all))
-    return all > records + 2;
+    return all > records;
   return RE2::FullMatch(plain, kError);
 }
 

@@ -23,8 +23,7 @@ bool has_lost_a_digit(const Value& live, const Value& given) {
 
 bool is_written_as_label(const Value& value) {
   const auto* text = std::get_if<std::string>(&value);
-  return text != nullptr &&
-         (text->starts_with('#') || text->starts_with('*') || text->find(':') != std::string::npos);
+  return text != nullptr && (text->starts_with('#') || text->starts_with('*') || text->ends_with(':'));
 }
 
 /// A count may take in the header and its own line.
@@ -55,7 +54,10 @@ void LastRow::add(std::size_t index, const std::optional<Row>& live) {
     column.filled += has_value(given) ? 1 : 0;
     column.changed += live && (*live)[at] != given ? 1 : 0;
     column.shrunk += live && has_lost_a_digit((*live)[at], given) ? 1 : 0;
-    column.labels += is_written_as_label(given) ? 1 : 0;
+    if (is_written_as_label(given)) {
+      ++column.labels;
+      if (live && has_value((*live)[at]) && !is_written_as_label((*live)[at])) column.new_label = index;
+    }
     if (const auto* number = std::get_if<std::int64_t>(&given)) {
       column.sum += static_cast<double>(*number);
       if (!column.first) column.first = *number;
@@ -106,6 +108,13 @@ bool LastRow::is_cut() const {
 }
 
 void LastRow::check() const {
+  for (const Column& column : columns_) {
+    if (!column.new_label || column.labels > 1 || 10 * column.changed >= file_.records.size()) continue;
+    throw LoadRefused(
+        Objection::kRemark,
+        fmt::format("line {} may be a heading, and would overwrite {}. If it is right, give --trust-file",
+                    file_.records.line(*column.new_label), in_quotes(file_.records.key(*column.new_label))));
+  }
   if (file_.records.size() == 0 || (!is_trailer() && !is_cut())) return;
   throw LoadRefused(
       Objection::kRemark,

@@ -12,7 +12,8 @@ class LastRow {
 
   /// For each of the file's records. `live` has the feed's value for each of the file's fields.
   void add(std::size_t index, const std::optional<Row>& live);
-  /// Throws LoadRefused if it has two signs of a trailer, or its last number seems to lack digits.
+  /// Throws LoadRefused if it has two signs of a trailer, or its last number seems to lack digits. A heading
+  /// that would replace a name is refused anywhere.
   void check() const;
 
  private:
@@ -22,6 +23,7 @@ class LastRow {
     std::size_t changed = 0;
     std::size_t shrunk = 0;
     std::size_t labels = 0;
+    std::optional<std::size_t> new_label;  ///< A record that has one in place of the feed's other text.
     double sum = 0;
     std::optional<std::int64_t> first;
     bool varies = false;

@@ -31,8 +31,9 @@ struct FilesEnd : testing::Test {
 };
 
 TEST_F(FilesEnd, ATrailerNeitherOverwritesARecordNorBecomesOne) {
-  for (const std::string row : {"END,,,", "END,OF FILE,,", "T,000020,,", "T,Slut,,", "T,Tau,2190,20190",
-                                "T,# Most active,5,7", "TRL,,,20", "X,20 records,,"})
+  for (const std::string row :
+       {"END,,,", "END,OF FILE,,", "T,000020,,", "T,Slut,,", "T,Tau,2190,20190", "T,# Most active,5,7",
+        "T,Gainers:,5,7\nU,You,5,7", "TRL,,,20", "X,20 records,,"})
     EXPECT_EQ(ending_with(row + "\n"), Objection::kRemark) << row;
 }
 
