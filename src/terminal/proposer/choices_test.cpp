@@ -184,12 +184,13 @@ TEST(Evidence, AnAliasSettlesNoValue) {
 }
 
 TEST(Evidence, AStandardFileThatReadsTwoWaysIsNotComplete) {
-  for (const char* text : {"Symbol,Quantity,Avg Cost / AAA,1.500,\"9,50\"",
-                           "Symbol,Price,Quantity,Value / BBB,20,100,2000 / AAA,10,12",
-                           "Symbol,Quantity,Cost / AAA,1.500,315.000 / BBB,12.000,3.400.000",
-                           "Symbol,Quantity,Cost / BBB,100,1900 / AAA,12",
-                           "Symbol,Quantity,Cost / BBB,100 / AAA,1,200 / CCC,10\n",
-                           "Symbol,Quantity,Cost / AAA,1,000", "Symbol,Quantity,Value / AAA,10,€100"}) {
+  for (const char* text :
+       {"Symbol,Quantity,Avg Cost / AAA,1.500,\"9,50\"",
+        "Symbol,Price,Quantity,Value / BBB,20,100,2000 / AAA,10,12",
+        "Symbol,Quantity,Cost / AAA,1.500,315.000 / BBB,12.000,3.400.000",
+        "Symbol,Quantity,Cost / BBB,100,1900 / AAA,12",
+        "Symbol,Quantity,Cost / BBB,100 / AAA,1,200 / CCC,10\n", "Symbol,Quantity,Cost / AAA,1,000",
+        "Symbol,Quantity,Cost / AAA,1,200,", "Symbol,Quantity,Value / AAA,10,€100"}) {
     Desk desk;
     desk.value(text);
     EXPECT_TRUE(desk.last.partial()) << text;
@@ -314,6 +315,30 @@ TEST(Evidence, CashIsNotCountedInAnotherUnitThanItsAmountHas) {
   EXPECT_EQ(desk.confirm(held + "5k", {{"line 3", "cash EUR"}}), "partial 10 USD");
 }
 
+TEST(Evidence, ForeignCashIsNotWorthItsConvertedValue) {
+  Desk desk;
+  const std::string priced = "Symbol,Qty,Price,Value / AAA,1,10,10 / EUR,";
+  ASSERT_EQ(desk.confirm(priced + "100,1.1,110", {{"line 3", "cash EUR"}}), "100 EUR; 10 USD");
+  EXPECT_EQ(desk.value(priced + ",1.1,110"), "partial 10 USD");
+  const std::string based = "Symbol,Qty,Value (base) / AAA,1,10 / JJJ,10,170 / JPY,";
+  ASSERT_EQ(desk.confirm(based + "15000,100", {{"line 4", "cash JPY"}, {"Value (base)", "converted value"}}),
+            "40000 JPY; 10 USD");
+  EXPECT_EQ(desk.value(based + ",100"), "partial 25000 JPY; 10 USD");
+}
+
+TEST(RowChoices, ASkippedLineHidesNoLaterHolding) {
+  const std::string head = "Symbol,Qty,Price,Value / ";
+  for (const auto& [skipped, later] : {std::pair("KO,,,", "KO,#N/A,,"),
+                                       {"KO,-,60,-", "KO,,60,600"},
+                                       {"Cash,,,", "Cash,,,#REF!"},
+                                       {"Girokonto,,,500", "Girokonto,,,900"}}) {
+    Desk desk;
+    ASSERT_EQ(desk.confirm(head + "AAA,1,10,10 / " + skipped, {{"line 3", "skip"}}), "10 USD");
+    EXPECT_EQ(desk.value(head + "AAA,2,10,20 / " + skipped), "20 USD");
+    EXPECT_EQ(desk.confirm(head + "BBB,1,20,20 / " + later), "'line 3' is still open") << later;
+  }
+}
+
 TEST(Evidence, ASavedDecimalPointYieldsToAFilesCommas) {
   Desk desk;
   ASSERT_EQ(desk.confirm("Symbol,Qty,Paid / AAA,1.5,9.50"), "15 USD");
@@ -376,7 +401,7 @@ TEST(Evidence, CashThatReadsTwoWaysIsAQuestion) {
   Desk desk;
   const std::string head = "Symbol\tQty\tValue / EEE\t1\t5 / Cash EUR\t\t";
   ASSERT_EQ(desk.confirm(head + "500"), "505 EUR");
-  EXPECT_THAT(desk.value(head + "12.500"), StartsWith("unconfirmed"));
+  EXPECT_EQ(desk.value(head + "12.500"), "unconfirmed 12505 EUR");
   const std::string bare = "Symbol,Qty,Value / EEE,1,5 / Cash EUR,,12.500";
   EXPECT_EQ(desk.confirm(bare), "'decimal mark' is still open");
   EXPECT_EQ(desk.value("Symbol,Qty,Value / EEE,1,5.00 / Cash EUR,,12.500"), "partial 5 EUR");

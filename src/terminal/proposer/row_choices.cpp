@@ -40,6 +40,16 @@ bool looks_like_cash(const Draft& draft, std::size_t index) {
   return has_number(row) && (kCashWords.in(csv::line_text(row.cells)) || is_currency(symbol));
 }
 
+/// Whether a line with no quantity may have lost it, or its amount.
+bool hides_holding(Draft& draft, std::size_t index) {
+  const RowReading& use = draft.reading->rows[index];
+  const auto has_error = [&](Role role) {
+    return is_error(draft.sheet.rows[index].cell(draft.table_of(use).find(role)));
+  };
+  return has_error(Role::kQuantity) || has_error(Role::kValue) || has_error(Role::kConvertedValue) ||
+         (use.value.value_or(0) != 0 && use.price && is_listed(draft, index));
+}
+
 /// Whether the line would mean the same in anybody's portfolio.
 bool suits_wording(Draft& draft, std::size_t index, const Rule& rule) {
   const RowReading& use = draft.reading->rows[index];
@@ -64,6 +74,7 @@ bool suits_wording(Draft& draft, std::size_t index, const Rule& rule) {
              !doubt_of_multiplier(draft.reading->holdings[*use.holding], row, use, draft.market).empty();
     default:
       if (use.identity) return rule.effect == Effect::kSkip && !is_like_cash && is_trailer(draft, index);
+      if (hides_holding(draft, index)) return false;
       // A balance of another day is told apart by its wording.
       return !is_like_cash || use.line_key.find(kDate) != std::string::npos;
   }
@@ -101,7 +112,11 @@ bool may_end_section(const Draft& draft, std::size_t index, const Rule& rule) {
 void reconcile_title(Draft& draft, std::size_t index, Rule rule) {
   const RowReading& use = draft.reading->rows[index];
   const bool is_answered = draft.used.contains(draft.line_id(index));
-  if (use.has_own_rule && !rule.open && !is_answered) return;
+  // A choice on a line of figures is not bound to its place, so it must itself say what becomes of the
+  // section.
+  const bool is_silent = !use.is_title && rule.effect == Effect::kSkip;
+  if (use.has_own_rule && !rule.open && !is_answered && !is_silent) return;
+  if (is_silent) rule.effect = kBuyWords.in(use.line_key) ? Effect::kCountBelow : use.section_rule;
   rule.open = !is_answered;
   // Here skip means a subtitle, which is not what it meant where this title ended a section.
   if (use.may_be_subtitle && rule.effect == Effect::kSkip &&
@@ -208,8 +223,13 @@ void take_line_answers(Draft& draft) {
     const auto wording = shared.find(rows[index].line_key);
     if (wording == shared.end()) continue;
     const Rule* rule = answers.contains(index) ? &answers.at(index) : rule_of(draft.layout, rows[index]);
-    if (rule == nullptr || !is_same_choice(*rule, wording->second) ||
-        chosen_before.contains(rows[index].own_key().subject()))
+    // One owner's choice to leave an amount out is not another's.
+    const bool drops_amount = wording->second.effect == Effect::kSkip && rows[index].place.table &&
+                              draft.sheet.rows[index].cells.size() > 2 && !rows[index].is_ruled &&
+                              rows[index].value.value_or(0) != 0 && !rows[index].quantity &&
+                              !kTotalWords.in(rows[index].line_key);
+    if (rule == nullptr || (drops_amount && !rows[index].shares_wording) ||
+        !is_same_choice(*rule, wording->second) || chosen_before.contains(rows[index].own_key().subject()))
       shared.erase(wording);
   }
   for (const auto& [index, rule] : answers)

@@ -39,6 +39,8 @@ std::optional<Amount> any_number_in(std::string_view cell);
 /// Whether the two decimal marks make two numbers of it, as of 1.500.
 bool reads_two_ways(std::string_view cell);
 bool has_number(const Row& row);
+/// A spreadsheet's, such as #REF!. It hides a figure, which a blank does not.
+inline bool is_error(std::string_view cell) { return cell.starts_with('#'); }
 /// Empty, or only dashes.
 bool is_blank(std::string_view cell);
 

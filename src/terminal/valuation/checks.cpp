@@ -220,12 +220,21 @@ class Checker {
     Holding& holding = reading_.holdings[*use.holding];
     use.worth = holding.quantity.approximate();
     holding.doubt = doubt_of_cash_cells(index, holding);
-    if (!use.quantity || !use.value || use.quantity->sign() == 0) return;
-    const Table& table = layout_.tables[use.place.table.value()];
+    if (!use.place.table || !use.value) return;
+    const Table& table = layout_.tables[*use.place.table];
     const std::optional<std::size_t> converted =
         table.find(Role::kValue) ? std::nullopt : table.find(Role::kConvertedValue);
+    const bool needs_no_rate = currencies_ == std::set{holding.key};
+    if (!use.quantity || use.quantity->sign() == 0) {
+      const bool has_rate = !needs_no_rate && use.price && use.price != use.value && use.price != 0 &&
+                            use.price != 1 && use.price != 100;
+      if (use.worth != 0 && (converted ? !may_be_base(holding.key, table) : has_rate))
+        holding.doubt = "it has only a value, which may be in another currency than the one that was chosen";
+      return;
+    }
     const double rate = *use.value / use.quantity->approximate();
-    if (converted ? !may_be_rate(rate, holding.key, table.columns[*converted].currency) : !is_within(rate, 2))
+    if (converted ? !may_be_rate(rate, holding.key, table.columns[*converted].currency)
+                  : !is_within(rate, needs_no_rate ? kMostMisfit : 2))
       holding.doubt = "its quantity and its value are different amounts of cash";
   }
 
@@ -268,6 +277,13 @@ class Checker {
       if (base.empty() && is_within(rates[rates.size() / 2], 1.03)) base = currency;
     }
     return base;
+  }
+
+  [[nodiscard]] bool may_be_base(const std::string& currency, const Table& table) const {
+    if (const std::string base = base_currency(table); !base.empty()) return is_same_currency(base, currency);
+    const double per_dollar = table.columns[table.find(Role::kConvertedValue).value()].per_dollar;
+    return !is_currency(currency) ||
+           is_within(units_per_dollar(currency) / (per_dollar > 0 ? per_dollar : 1), kMostFall);
   }
 
   /// In a currency with no name, any multiplier could pass for a rate. So the rate is held against the one
@@ -357,7 +373,8 @@ class Checker {
   [[nodiscard]] std::string doubt_of_width(const Line& line) const {
     const auto [narrowest, rows] = *widths_.at(&line.table).begin();
     const std::size_t width = line.row.width;
-    if (width > std::max(narrowest, line.table.columns.size()) || has_split_quantity(line, width > narrowest))
+    if (width > std::max(narrowest, line.table.columns.size()) ||
+        has_split_quantity(line, width > std::min(narrowest, line.table.columns.size())))
       return "it has more cells than the other rows: does a number have an unquoted separator?";
     if (line.index + 1 < sheet_.rows.size() || width >= line.table.columns.size()) return {};
     const Column& next = line.table.columns[width];

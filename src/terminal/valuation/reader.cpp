@@ -275,6 +275,8 @@ class Reader {
     Verdict verdict;
     if (rule != nullptr) verdict.apply(*rule);
     use.is_in_section = section_ != Effect::kCount && (!use.is_title || index_ < end_of_holdings_);
+    if (use.is_in_section)
+      use.section_rule = section_ == Effect::kSkip ? Effect::kSkipBelow : Effect::kMinusBelow;
     use.may_be_subtitle = use.is_title && use.is_in_section && !section_has_rows_;
     if (rule != nullptr && !use.identity && take_title(*rule, use)) return;
     if (rule == nullptr && !holds_symbols && fits_skipped_table()) return;

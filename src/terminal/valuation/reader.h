@@ -13,13 +13,14 @@ namespace kestrel::valuation {
 struct RowReading {
   Place place;
   Effect effect = Effect::kSkip;
-  std::string line_key;                 ///< Its key in the layout's lines, whether or not it has one.
-  std::optional<RowIdentity> identity;  ///< If it has a symbol and a quantity.
-  RowIdentity line_identity;            ///< If it has not.
-  bool shares_wording = false;          ///< Another row has its key in the lines.
-  bool is_in_section = false;           ///< Below a title that negates or skips holdings.
-  bool is_title = false;                ///< It has no figure.
-  bool may_be_subtitle = false;         ///< No holding parts it from the title of such a section.
+  std::string line_key;                       ///< Its key in the layout's lines, whether or not it has one.
+  std::optional<RowIdentity> identity;        ///< If it has a symbol and a quantity.
+  RowIdentity line_identity;                  ///< If it has not.
+  bool shares_wording = false;                ///< Another row has its key in the lines.
+  bool is_in_section = false;                 ///< Below a title that negates or skips holdings.
+  Effect section_rule = Effect::kCountBelow;  ///< That title's.
+  bool is_title = false;                      ///< It has no figure.
+  bool may_be_subtitle = false;               ///< No holding parts it from the title of such a section.
   bool may_be_left_out = false;  ///< Cash beside a blank, a dash or a kind of figure that skips securities.
   bool has_own_rule = false;     ///< The layout's rows have it.
   bool is_ruled = false;         ///< The layout's lines or rows have it.

@@ -49,6 +49,7 @@ DecimalMark decimal_mark_in(const Sheet& sheet, const Layout& layout, const std:
   std::size_t commas = 0;
   std::optional<std::size_t> unclear;
   std::optional<std::size_t> plain;
+  bool has_point_in_money = false;
   bool may_have_point = false;
   bool may_have_comma = false;
   bool likely_has_comma = false;
@@ -78,13 +79,18 @@ DecimalMark decimal_mark_in(const Sheet& sheet, const Layout& layout, const std:
       if (has_figures && by_point.has_value() != by_comma.has_value()) ++(by_point ? points : commas);
       std::optional<std::size_t>& first =
           sheet.separator == ',' && cell.find(',') == std::string::npos ? plain : unclear;
-      if (is_amount && !first && reads_two_ways(cell)) first = index;
+      if (!is_amount || !reads_two_ways(cell)) continue;
+      if (!first) first = index;
+      has_point_in_money =
+          has_point_in_money || (!columns[column].counts() && cell.find('.') != std::string::npos);
     }
   }
   if ((points > 0) != (commas > 0)) return {points > 0 ? '.' : ',', true};
   const bool belies_layout = layout.decimal_mark == '.' && likely_has_comma && !may_have_point && points == 0;
   if (layout.decimal_mark != 0 && layout.separator == sheet.separator && !belies_layout)
     return {layout.decimal_mark};
+  // Money seldom has three decimals.
+  if (has_point_in_money && !may_have_point) return {',', false, unclear ? unclear : plain};
   // Where commas part the cells, unread figures with a point explain a bare one.
   if (!unclear && plain && (may_have_comma || !may_have_point))
     return {likely_has_comma ? ',' : '.', false, plain};
@@ -94,6 +100,7 @@ DecimalMark decimal_mark_in(const Sheet& sheet, const Layout& layout, const std:
 std::optional<Amount> quantity_in(const Row& row, const Table& table, char decimal_mark) {
   std::optional<Amount> net;
   for (std::size_t column = 0; column < table.columns.size(); ++column) {
+    if (table.columns[column].counts() && is_error(row.cell(column))) return {};
     if (!table.columns[column].counts() || row.cell(column).empty() || csv::is_placeholder(row.cell(column)))
       continue;
     const std::optional<Figure> figure = figure_in(row.cell(column), decimal_mark);
