@@ -8,41 +8,16 @@
 
 #include "base/csv/placeholder.h"
 #include "base/record/text.h"
-#include "terminal/valuation/cells.h"
+#include "terminal/valuation/plausible.h"
+#include "terminal/valuation/total_checks.h"
 
 namespace kestrel::valuation {
 namespace {
 
-/// A file's price over the feed's. Beyond these a split or another security is likelier than a move.
-constexpr double kMostFall = 1.8;
-constexpr double kMostRise = 2.8;
 constexpr double kNearRatio = 1.25;
 /// A value over quantity times price, which may differ by accrued interest or the time of day.
 constexpr double kMostMisfit = 1.1;
-constexpr std::size_t kMostFailedTotals = 100;
-constexpr std::size_t kMostRatedRows = 2000;
 constexpr const char* kCutRow = "the file ends in the middle of this row";
-
-bool is_within(double ratio, double most) { return ratio < most && ratio > 1 / most; }
-bool may_be_move(double ratio) { return ratio < kMostFall && ratio > 1 / kMostRise; }
-
-/// A rate over what its two currencies are roughly worth, if several lines agree on it, and if one alone
-/// implies it.
-constexpr double kMostApart = 5;
-constexpr double kMostApartAlone = 1.5;
-
-/// A currency that is not known is taken to be worth about a dollar.
-double rough_rate(std::string_view from, std::string_view to) {
-  const auto units = [](const std::string& code) { return is_currency(code) ? units_per_dollar(code) : 1; };
-  return units(currency_code(to)) / units(currency_code(from));
-}
-
-/// A ratio that is exactly a hundredth, or far from what the two currencies are worth, is a multiplier.
-bool may_be_rate(double rate, std::string_view from, std::string_view to) {
-  const double worth = rate / rough_rate(from, to);
-  return rate > 0 && !is_within(100 * rate, 1.0001) && (worth > 1 / kMostApart || !is_currency(from)) &&
-         (worth < kMostApart || (!is_currency(to) && !is_within(rate / 100, 1.0001)));
-}
 
 /// Whether this cell and the next could be one number, such as 1,200 or 1,25,000, that its commas have split.
 bool may_go_on(const Row& row, std::size_t column, char decimal_mark) {
@@ -70,7 +45,7 @@ class Checker {
     });
     check_unnamed_rates();
     check_pasted_twice();
-    check_totals();
+    check_totals(sheet_, layout_, currencies_.size() > 1, reading_);
   }
 
  private:
@@ -123,7 +98,7 @@ class Checker {
       if (holding.kind != Holding::Kind::kInstrument) continue;
       const Table& table = layout_.tables[use.place.table.value()];
       visit(Line{index, sheet_.rows[index], table, use, holding, market_.need(holding.key),
-                 stated_currency(sheet_.rows[index], table)});
+                 stated_currency(sheet_.rows[index], table, reading_.decimal_mark)});
     }
   }
 
@@ -255,19 +230,6 @@ class Checker {
       return "the file has several currencies, and the feed does not say which its prices are in";
     const std::string doubt = doubt_of_figures(line);
     return line.use.is_exempt ? "" : doubt.empty() ? doubt_of_width(line) : doubt;
-  }
-
-  /// In its column, or else by the sign of its price or its value.
-  [[nodiscard]] std::string stated_currency(const Row& row, const Table& table) const {
-    std::string stated = currency_code(row.cell(table.find(Role::kCurrency)));
-    if (is_blank(stated) || csv::is_placeholder(stated)) stated.clear();
-    for (const Role role : {Role::kPrice, Role::kValue}) {
-      const std::string_view cell = row.cell(table.find(role));
-      if (!stated.empty() || cell.find_first_not_of("0123456789.,-") == std::string::npos) continue;
-      if (const auto figure = figure_in(cell, reading_.decimal_mark)) stated = currency_of_mark(figure->unit);
-    }
-    if (const std::string code = currency_of_mark(stated); !code.empty()) stated = code;
-    return stated == "GBX" && table.find(Role::kPriceInHundredths) ? "GBP" : stated;
   }
 
   /// That of the converted values, if the layout names it or some lines need no rate.
@@ -420,95 +382,6 @@ class Checker {
     }
     for (std::size_t at = half; at < lines.size(); ++at) {
       if (!lines[at].use.is_exempt) lines[at].holding.doubt = "the whole list is repeated";
-    }
-  }
-
-  /// Whether the figures of some run of rows that ends before `end`, or of all the rows, come to `total`.
-  [[nodiscard]] bool adds_up(double total, std::size_t end, const auto& figure_of, bool is_rough) const {
-    for (const std::size_t last : {end, reading_.rows.size()}) {
-      std::array<double, 3> sums{};  // The net, the gross, and the net without cash.
-      double rows = 0;
-      const auto fits = [&](double sum) {
-        const double slack =
-            (sum == std::round(sum) && std::abs(sum) > 1000 ? 0.5 : 0.005) * rows + 1e-6 * std::abs(sum);
-        return std::abs(std::abs(sum) - std::abs(total)) <= slack || (is_rough && may_be_move(total / sum));
-      };
-      for (std::size_t index = last; index-- > 0;) {
-        const RowReading& use = reading_.rows[index];
-        if (use.effect == Effect::kTotal || (!use.holding && !use.identity)) continue;
-        const double figure = use.effect == Effect::kMinus ? -std::abs(figure_of(use)) : figure_of(use);
-        sums = {sums[0] + figure, sums[1] + std::abs(figure),
-                sums[2] + (use.effect == Effect::kCash ? 0 : figure)};
-        ++rows;
-        if (last == end && std::ranges::any_of(sums, fits)) return true;
-      }
-      if (std::ranges::any_of(sums, fits)) return true;
-    }
-    return false;
-  }
-
-  /// Whether the values come to the total at the rates that one of the listed columns gives.
-  [[nodiscard]] bool adds_up_at_rates(double total, std::size_t index) const {
-    const std::optional<std::size_t> table = reading_.rows[index].place.table;
-    for (std::size_t column = 0; table && column < layout_.tables[*table].columns.size(); ++column) {
-      if (layout_.tables[*table].columns[column].role != Role::kListed) continue;
-      for (const double power : {1, -1}) {
-        const auto converted = [&](const RowReading& use) {
-          const auto rate =
-              figure_in(sheet_.rows[&use - reading_.rows.data()].cell(column), reading_.decimal_mark);
-          return use.value.value_or(use.worth) *
-                 (rate && rate->amount.positive() ? std::pow(rate->amount.approximate(), power) : 1);
-        };
-        if (adds_up(total, index, converted, false)) return true;
-      }
-    }
-    return false;
-  }
-
-  [[nodiscard]] bool total_holds(std::size_t index) const {
-    const RowReading& total = reading_.rows[index];
-    const auto value_of = [](const RowReading& use) { return use.value.value_or(use.worth); };
-    const auto quantity_of = [](const RowReading& use) {
-      return use.quantity.value_or(Amount()).approximate();
-    };
-    // A row that is skipped as a lot or a closed position may or may not be in the file's total.
-    const auto held_value_of = [&](const RowReading& use) { return use.holding ? value_of(use) : 0; };
-    const double figure = total.value.value_or(quantity_of(total));
-    const bool is_rough =
-        std::ranges::none_of(reading_.rows, [](const RowReading& use) { return use.identity && use.value; });
-    if (figure == 0 || adds_up(figure, index, held_value_of, is_rough) ||
-        adds_up(figure, index, value_of, false) ||
-        (currencies_.size() > 1 && sheet_.rows.size() <= kMostRatedRows && adds_up_at_rates(figure, index)))
-      return true;
-    return (!total.value || sheet_.rows[index].cells.size() <= 2) &&
-           (adds_up(figure, index, quantity_of, false) ||
-            adds_up(
-                figure, index, [](const RowReading&) { return 1.0; }, false));
-  }
-
-  /// Whether it gives the total just above it again, in another currency.
-  [[nodiscard]] bool restates_total(std::size_t index) const {
-    const RowReading& total = reading_.rows[index];
-    if (index == 0 || !total.place.table || !total.value) return false;
-    const RowReading& above = reading_.rows[index - 1];
-    const std::string from = stated_currency(sheet_.rows[index - 1], layout_.tables[*total.place.table]);
-    const std::string to = stated_currency(sheet_.rows[index], layout_.tables[*total.place.table]);
-    return above.effect == Effect::kTotal && above.value && !from.empty() && !to.empty() && from != to &&
-           may_be_rate(*total.value / *above.value, from, to);
-  }
-
-  void check_totals() {
-    std::size_t failed = 0;
-    for (std::size_t index = 0; index < reading_.rows.size() && failed < kMostFailedTotals; ++index) {
-      if (reading_.rows[index].effect != Effect::kTotal || restates_total(index) || total_holds(index))
-        continue;
-      ++failed;
-      reading_.rows[index].holding = reading_.holdings.size();
-      reading_.holdings.push_back(
-          {.line = sheet_.rows[index].line,
-           .symbol = *std::ranges::find_if_not(sheet_.rows[index].cells, &std::string::empty),
-           .kind = Holding::Kind::kUnclear,
-           .doubt = "the rows do not add up to this total"});
     }
   }
 

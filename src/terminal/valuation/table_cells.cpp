@@ -113,6 +113,18 @@ std::optional<Amount> quantity_in(const Row& row, const Table& table, char decim
   return net;
 }
 
+std::string stated_currency(const Row& row, const Table& table, char decimal_mark) {
+  std::string stated = currency_code(row.cell(table.find(Role::kCurrency)));
+  if (is_blank(stated) || csv::is_placeholder(stated)) stated.clear();
+  for (const Role role : {Role::kPrice, Role::kValue}) {
+    const std::string_view cell = row.cell(table.find(role));
+    if (!stated.empty() || cell.find_first_not_of("0123456789.,-") == std::string::npos) continue;
+    if (const auto figure = figure_in(cell, decimal_mark)) stated = currency_of_mark(figure->unit);
+  }
+  if (const std::string code = currency_of_mark(stated); !code.empty()) stated = code;
+  return stated == "GBX" && table.find(Role::kPriceInHundredths) ? "GBP" : stated;
+}
+
 std::pair<std::string, const Rule*> listing_of(const Column& column, std::string_view cell,
                                                const std::optional<Amount>& quantity, char decimal_mark) {
   const auto listing = [&](std::string_view key) {

@@ -24,6 +24,9 @@ DecimalMark decimal_mark_in(const Sheet& sheet, const Layout& layout, const std:
 /// The net of the row's columns of quantities. Nothing if all are blank, or one is no number.
 std::optional<Amount> quantity_in(const Row& row, const Table& table, char decimal_mark);
 
+/// In its column, or else by the sign of its price or its value.
+std::string stated_currency(const Row& row, const Table& table, char decimal_mark);
+
 /// The key under which the column lists this cell, and its rule if it does.
 std::pair<std::string, const Rule*> listing_of(const Column& column, std::string_view cell,
                                                const std::optional<Amount>& quantity, char decimal_mark);
