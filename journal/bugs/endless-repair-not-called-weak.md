@@ -1,4 +1,4 @@
-# A repair that does not end is not called a weak signal (open)
+# A repair that does not end is not called a weak signal
 
 **Found by** `python3 -m audit --scenario storm --scale 0.02 --terminals 3 --rate-factor 4 --cache-factor 4`, in 2 of 2 runs.
 
@@ -7,7 +7,6 @@ where the manual promises `weak_signal`. No answer was wrong, and every other pr
 
 **Likely cause,** from the code alone. `RepairWatch` says that it is losing only if the packets that it lacks grew in four of five seconds. Where repair about keeps pace, they need neither grow nor run out.
 
-**Test.** `EndlessRepair.IsNamedAWeakSignal` is an expected failure. At 1 Mbit/s and 65% loss, three draws of three went 43 s or more with the terminal neither live nor weak, and one with
-twice the updates went over 100 s. Each had given up a gap, so a terminal that never catches up after a skip is of this kind too.
+**Fix.** It is also losing once it has been behind for ten seconds in a row, and lacks as much as at their start. A fade starts that count again. It costs nothing.
 
-**No fix was tried.** A limit on how long a repair may go without gaining would be the thing to try, against the audit's "No false weak signal".
+**Tests.** `EndlessRepair.IsNamedAWeakSignal` and `HopelessWeather.AReadAtThirtyFivePercentLossEndsOrSaysThatItCannot`. The audit's scenario was not run again.

@@ -1,4 +1,4 @@
-# A terminal blamed its signal as the servers started again (open)
+# A terminal blamed its signal as the servers started again
 
 **Found by** `python3 -m audit --scenario keys --scale 0.02 --terminals 3`, in one run on a machine with a load of over 100. An earlier run of that scenario did not show it.
 
@@ -7,7 +7,9 @@
 
 **Likely cause.** A block that the killed sender left unfinished counts as lost for 10 s. `SignalWatch` then sees packets again before their first report is whole.
 
-**What was tried.** Two scripted stops of 3.5 s in the core's rig did not show it. No fix was tried, and the audit's check is unchanged.
+**On the way.** Two scripted stops of 3.5 s in the core's rig did not show it.
 
-**Test.** `SignalWatch.DoesNotCallTheFirstPacketsAfterACrashAWeakSignal` is an expected failure. It gives `SignalWatch` the counts of that likely cause, and gets the audit's message.
-A fix would count its second of packets without a report from the end of a silence. `CallsASignalWeakOnlyIfPacketsGoOnArrivingAfterTheLastBlock` would then need packets throughout its 3 s.
+**Fix.** `SignalWatch` counts its second of packets without a report from the end of any silence of over 2 s. So a weak signal that follows a fade is named up to a second later.
+
+**Test.** `SignalWatch.DoesNotCallTheFirstPacketsAfterACrashAWeakSignal` gives it the counts of that likely cause. `CallsASignalWeakOnlyIfPacketsGoOnArrivingAfterTheLastBlock`
+gave it one packet after 3 s, which is just such a restart, and now gives it packets throughout.

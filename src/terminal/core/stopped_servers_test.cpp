@@ -1,7 +1,6 @@
 // What a terminal blames when the servers stop committing, and when its own link fails.
 #include <gmock/gmock.h>
 
-#include "expected_failure.h"
 #include "terminal/core/test_rig.h"
 #include "terminal/reception/signal_watch.h"
 
@@ -62,9 +61,11 @@ TEST(SignalWatch, CallsASignalWeakOnlyIfPacketsGoOnArrivingAfterTheLastBlock) {
     const Instant last_block(1000s);
     counters.datagrams = counters.blocks = 1;
     watch.observe(counters, 0, last_block);
-    ++counters.datagrams;
     ++counters.blocks_lost;
-    watch.observe(counters, 0, last_block + packets_go_on);
+    for (Duration since = 200ms; since <= packets_go_on; since += 200ms) {
+      ++counters.datagrams;
+      watch.observe(counters, 0, last_block + since);
+    }
     const std::string reason = watch.trouble(last_block + 3100ms).value_or(core::Pending()).reason;
     EXPECT_EQ(reason.starts_with("the signal is too weak"), packets_go_on == 3s) << reason;
   }
@@ -83,7 +84,7 @@ TEST(SignalWatch, DoesNotCallTheFirstPacketsAfterACrashAWeakSignal) {
   ASSERT_THAT(reason(), HasSubstr("the servers have stopped"));
   ++counters.datagrams;
   watch.observe(counters, 0, back);
-  expect_failure("spoiling every report", [&] { EXPECT_THAT(reason(), Not(HasSubstr("too weak"))); });
+  EXPECT_THAT(reason(), Not(HasSubstr("too weak")));
 }
 
 }  // namespace

@@ -288,10 +288,7 @@ TEST_F(HopelessWeather, AReadAtThirtyFivePercentLossEndsOrSaysThatItCannot) {
   rig.loss = 0.35;
   rig.run(8s);
   const core::ReadId read = open_records();
-  expect_failure("named too seldom", [&] {
-    EXPECT_TRUE(share_called_weak(read, 40s) > 0.9 || rig.await(read, 3 * rig.status().cycle))
-        << "named too seldom";
-  });
+  EXPECT_TRUE(share_called_weak(read, 40s) > 0.9 || rig.await(read, 3 * rig.status().cycle));
 }
 
 class HopelessLoss : public HopelessWeather, public testing::WithParamInterface<int> {};
@@ -366,7 +363,7 @@ TEST(EndlessRepair, IsNamedAWeakSignal) {
     const core::Condition condition = rig.status().condition;
     is_clear = condition == core::Condition::kLive || condition == core::Condition::kWeakSignal;
   }
-  expect_failure("neither live nor weak", [&] { EXPECT_TRUE(is_clear) << "neither live nor weak"; });
+  EXPECT_TRUE(is_clear) << "neither live nor weak";
   rig.loss = 0.01;
   EXPECT_TRUE(rig.read({.keys = rig.some_keys(10, kRecords)}, 60s));
 }

@@ -10,6 +10,7 @@ constexpr Duration kStep = 1s;
 constexpr Duration kOneSetback = 5s;
 /// Fewer may be chance.
 constexpr std::size_t kSkipsInPattern = 3;
+constexpr std::size_t kStepsWithoutGain = 10;
 
 }  // namespace
 
@@ -27,6 +28,7 @@ void RepairWatch::observe(const repair::ReportStream& stream, Version latest_sen
   const bool has_news = latest_sent != judged_version_;
   // A skip brings a stream up to date too, but not for long.
   if (has_news && !is_behind && now - last_skip_ > kOneSetback) losing_.reset();
+  if (!is_behind) lacks_.clear();
   // Heavy loss may let no report through for seconds, and then shows only in the blocks that it spoils.
   const bool goes_on_losing = losing_[0] && blocks_lost != judged_blocks_lost_;
   if (now - judged_ < kStep || !(has_news || goes_on_losing)) return;
@@ -34,9 +36,16 @@ void RepairWatch::observe(const repair::ReportStream& stream, Version latest_sen
   losing_ <<= 1;
   losing_[0] = !has_news || last_skip_ + kStep >= judged_ || !lacking || *lacking > lacked_;
   lacked_ = lacking.value_or(0);
+  if (now - judged_ > 2 * kStep) lacks_.clear();  // A fade adds to the lack at once.
+  if (is_behind) lacks_.push_back(lacked_);
+  if (lacks_.size() > kStepsWithoutGain) lacks_.pop_front();
   judged_ = now;
   judged_version_ = latest_sent;
   judged_blocks_lost_ = blocks_lost;
+}
+
+bool RepairWatch::is_stuck() const {
+  return lacks_.size() == kStepsWithoutGain && lacks_.back() > 0 && lacks_.back() >= lacks_.front();
 }
 
 std::optional<Duration> RepairWatch::time_between_skips(Instant now) const {

@@ -12,6 +12,7 @@ class SignalWatch {
     const auto note = [&](Instant& when, std::uint64_t count, std::uint64_t before) {
       if (count > before) when = now;
     };
+    if (now - own_packet_ > kSendersRestart) note(resumed_, own_packets(counters), own_packets(seen_));
     note(own_packet_, own_packets(counters), own_packets(seen_));
     note(block_lost_, counters.blocks_lost, seen_.blocks_lost);
     note(damaged_, counters.damaged, seen_.damaged);
@@ -59,7 +60,7 @@ class SignalWatch {
     if (lately(other_feed_)) return Pending{Condition::kOtherFeed, "only another feed is on this line"};
     // A sender that stops leaves its last blocks unfinished, and that is no sign of a weak signal.
     if (lately(own_packet_) && loses_blocks &&
-        own_packet_ - std::max(report_block_, first_block_) > std::chrono::seconds(1))
+        own_packet_ - std::max({report_block_, first_block_, resumed_}) > std::chrono::seconds(1))
       return if_weak.value_or(
           Pending{Condition::kNoSignal, "the signal is too weak: packet loss is spoiling every report"});
     if (lately(own_packet_)) return std::nullopt;
@@ -69,6 +70,8 @@ class SignalWatch {
   }
 
  private:
+  static constexpr Duration kSendersRestart = std::chrono::seconds(2);
+
   static std::uint64_t own_packets(const wire::ReceiverCounters& counters) {
     return counters.datagrams - counters.damaged - counters.other_feed - counters.unknown_format;
   }
@@ -76,6 +79,7 @@ class SignalWatch {
   wire::ReceiverCounters seen_;
   std::uint64_t seen_old_lineage_ = 0;
   Instant own_packet_;
+  Instant resumed_;  ///< The first such packet after a silence.
   Instant damaged_;
   Instant old_lineage_;
   Instant block_;
