@@ -71,6 +71,12 @@ TEST(BadWeather, AReadOfABusyFeedEndsThroughShortBursts) { expect_end(kBusy, {.f
 
 TEST(BadWeather, AReadEndsAtTheMostSteadyLossThatTheManualAllows) { expect_end(kBusy, {.loss = 0.07}); }
 
+TEST(BadWeather, AReadEndsLateAtTwiceThatLoss) {
+  const std::optional<Duration> usual = first_read(kBusy, {}, 2min).ended;
+  ASSERT_TRUE(usual);
+  EXPECT_TRUE(first_read(kBusy, {.loss = 0.15}, 8 * *usual).ended);
+}
+
 TEST(BadWeather, AReadEndsUnderHeavySteadyLoss) { expect_no_end(kBusy, {.loss = 0.3}); }
 
 TEST(BadWeather, AReadEndsOnAFullLinkWithShortFades) {
@@ -93,11 +99,9 @@ bool read_ends_though_monitors_fade(Duration fade) {
   return false;
 }
 
-// Each replay takes the disks back by what was on its way, which on a slow link is as much as they gained.
 TEST(BadWeather, AReadEndsThoughTheMonitorsOfASlowLinkFadeEverySecond) {
   ASSERT_TRUE(read_ends_though_monitors_fade(0s));
-  expect_failure("has not ended",
-                 [] { EXPECT_TRUE(read_ends_though_monitors_fade(300ms)) << "it has not ended"; });
+  EXPECT_TRUE(read_ends_though_monitors_fade(300ms));
 }
 
 // A handover would take the disks back. None is made while the monitors hear no server's probes.

@@ -53,6 +53,7 @@ constexpr double kLeastBlockPackets = 8;
 constexpr std::size_t kFrameTarget = 4'400;
 /// A page has not aired until the sums that mend the usual loss have followed it.
 constexpr Duration kMendingTime = 300ms;
+constexpr int kTransitsBetweenSetbacks = 6;
 
 }  // namespace
 
@@ -270,6 +271,15 @@ struct Broadcaster::Parts {
     bulk.clear();
   }
 
+  /// Whether a replay must leave the disks where they are. Frequent short fades would otherwise take them
+  /// back as fast as they turn. A sweep must miss no page, and so cannot allow that.
+  [[nodiscard]] bool must_turn_on(Instant now) const {
+    const ReportJournal::Entry* unheard = first_unheard();
+    const bool was_short = unheard == nullptr || now - unheard->committed - backlog() < bulk_transit;
+    return was_short && now - taken_back < kTransitsBetweenSetbacks * bulk_transit &&
+           now - sweep_awaited > bulk_transit;
+  }
+
   [[nodiscard]] bool replay_pending(Instant now) const {
     const ReportJournal::Entry* unheard = first_unheard();
     return unheard != nullptr && now - unheard->committed - backlog() > kUnheardForTooLong;
@@ -355,7 +365,9 @@ struct Broadcaster::Parts {
   Bytes bookmark;
   SetBack set_back{};
   std::optional<Version> heard;
-  Version given_up = 0;    ///< As of the schedule's sweep.
+  Version given_up = 0;  ///< As of the schedule's sweep.
+  Instant sweep_awaited;
+  Instant taken_back;
   bool heard_more = true;  ///< Since the last poll. With no monitor, all counts as heard.
   Duration awaited_for{};  ///< The longest hearing step since the monitors last heard more.
   Instant planned;
@@ -462,14 +474,19 @@ void Broadcaster::keep_bookmark(ByteView bookmark) {
 }
 
 void Broadcaster::take_over(Epoch epoch, Version heard, Instant now) {
-  stand_down();
   Parts& parts = *parts_;
-  parts.maker.set_epoch(epoch);
-  parts.pacer.empty(now);
-  parts.sending = {};
-  parts.reports.emplace(parts.journal, parts.maker, heard, now);
-  parts.schedule.start(Bookmark::read(parts.bookmark), now);
-  parts.replan(now);
+  if (parts.reports && epoch == parts.maker.epoch() && parts.must_turn_on(now)) {
+    parts.reports.emplace(parts.journal, parts.maker, heard, now);
+  } else {
+    stand_down();
+    parts.maker.set_epoch(epoch);
+    parts.pacer.empty(now);
+    parts.sending = {};
+    parts.reports.emplace(parts.journal, parts.maker, heard, now);
+    parts.schedule.start(Bookmark::read(parts.bookmark), now);
+    parts.replan(now);
+    parts.taken_back = now;
+  }
   parts.beacons.hasten();
   parts.certify_until = now + kCertifyingSpan;
 }
@@ -548,6 +565,7 @@ void Broadcaster::heard(Version version) {
 
 bool Broadcaster::has_reaired(Version given_up, Instant now) {
   Parts& parts = *parts_;
+  parts.sweep_awaited = now;
   if (std::exchange(parts.given_up, given_up) != given_up) parts.schedule.begin_sweep();
   return parts.reports && parts.schedule.swept(parts.unsure_from(), now);
 }
