@@ -10,6 +10,6 @@ and they took each other for silent. Only s1 knew of a broadcaster. Without the 
 
 **Cause.** `Restoration::ask_servers` announces the settings' list before anything is checked. A server takes a list that it has heard of whenever its member cannot write.
 
-**Fix.** None yet. Only a restore that goes ahead should announce its list.
+**Fix.** A dry run announces nothing.
 
-**Test.** `test_a_dry_run_gives_no_server_another_list`, expected to fail.
+**Test.** `test_a_dry_run_gives_no_server_another_list`.

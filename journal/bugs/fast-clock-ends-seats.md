@@ -1,4 +1,4 @@
-# A fast clock locks paying seats out for minutes after it is set (open)
+# A fast clock locks paying seats out for minutes after it is set
 
 **Found by** a model tester, on a real lone server with 300,000 seats whose last day was 20 days away. Its clock went 31 days ahead, and was set 5 s after
 the feed clock had followed. Publishing resumed 11 s later. Five of six running terminals then said `not_entitled`, and the last read an acknowledged write after 409 s.
@@ -9,6 +9,8 @@ and an acknowledged write on air within 10 s.
 terminals drop their caches. When the day goes back they count as one large grant, so each waits for its turn, which a coming key makes longer. `KeyGate` refuses publishing for such a turn only after a restore.
 All those seats also stay barred for two weeks. That should make every later cut-off, and a terminal's start after it, far slower, but it was not run.
 
-**No fix was tried.**
+**Fix.** Seats that a date gives back count as stranded, as after a restore, so publishing waits until a monitor has heard a turn of them.
 
-**Test.** `test_paying_seats_read_a_write_after_the_clock_was_past_their_last_day` is a strict expected failure.
+**Cost.** The loss has become a stop. It lasts for a turn beside a coming key, which is longer than the 2 minutes that the manual gives for clocks.
+
+**Test.** `test_paying_seats_read_a_write_after_the_clock_was_past_their_last_day`.

@@ -9,6 +9,8 @@ acknowledged a write, while its terminal said `wrong_key`. Release 0.5.0 does th
 
 **Cause.** `create --root` takes the serial from that file alone, although the bundle beside it has a higher one. The steps of a rebuild do not mention `--above-serial`.
 
-**Fix.** None yet. It could read the bundles' keys, and demand the serial where there are none.
+**Fix.** The serial is above those on the disks beside `root.key`, and above the count of minutes since 1970.
 
-**Test.** `test_a_rebuild_beside_the_old_bundles_makes_no_retired_key`, expected to fail.
+**Cost.** A rebuilt feed's serials have eight digits.
+
+**Test.** `test_a_rebuild_beside_the_old_bundles_makes_no_retired_key`.

@@ -15,6 +15,8 @@ With a backup from after the move or the rebuild, it read nothing.
 **Cause.** `read_grants` looks only for a channel's name that the restored state lacks. It does not compare the channel that each prefix has in the two states.
 A channel that is filling has its name, while its keys still air on the old one.
 
-**Fix.** None yet. Limited seats should be refused wherever a prefix has another channel than in the latest state.
+**Fix.** Limited seats are refused wherever a key airs, in the restored state, on a channel of another name than it has or will have in the latest.
 
-**Tests.** `test_a_backup_from_the_middle_of_a_split_gives_no_seat_its_keys` and `test_a_backup_from_before_a_rebuild_gives_no_seat_the_keys_that_it_moved`, both expected to fail.
+**Cost.** A new history from the middle of a split takes only seats with `*` until that has ended.
+
+**Test.** `test_a_backup_from_the_middle_of_a_split_gives_no_seat_its_keys` and `test_a_backup_from_before_a_rebuild_gives_no_seat_the_keys_that_it_moved`.

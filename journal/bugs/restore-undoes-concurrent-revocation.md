@@ -11,6 +11,8 @@ at its list of seats it showed every time, in 0.5.0 too. The new credential was 
 **Cause.** `Restoration::settle` asks the feed once for its publishers, seats and channels. The feed goes on taking changes while the restored state is
 written and sent to every server, and nothing compares them again. By reading, `publisher remove`, narrower rights and `seats encrypt` are lost likewise.
 
-**Fix.** None yet. The servers should stop taking changes before they are asked for the last time.
+**Fix.** Once the state is staged, each server is told to confirm no operator's change for 20 s, and says how far those have come. If one is new, nothing is restored.
 
-**Test.** `test_a_credential_that_is_revoked_during_a_restore_stays_revoked`, expected to fail.
+**Cost.** Such a restore must be run again, and one that is killed just then holds changes up for 20 s.
+
+**Test.** `test_a_credential_that_is_revoked_during_a_restore_stays_revoked`.

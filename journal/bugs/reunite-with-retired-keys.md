@@ -10,6 +10,6 @@ resumed within a second. If they had it beforehand, the feed went on.
 
 **Cause.** `require_current_key` reads only this server's bundle. A server with a retired key vouches for no report, so nobody hears the survivor.
 
-**Fix.** None yet. The command should ask each server for its key before it stops the log.
+**Fix.** The command asks each server for its key before it stops the log.
 
-**Test.** `test_a_reunion_with_servers_whose_key_is_retired_leaves_the_feed_running`, expected to fail.
+**Test.** `test_a_reunion_with_servers_whose_key_is_retired_leaves_the_feed_running`.

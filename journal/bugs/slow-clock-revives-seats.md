@@ -1,4 +1,4 @@
-# A slow clock gives ended seats the keys again (open)
+# A slow clock gives ended seats the keys again
 
 **Found by** a model tester, on three real servers. A seat had ended two days before, and its cut-off was in force. The servers were restarted, two of them with clocks five days behind.
 They refused publishing, since the time was in doubt. All the same, a terminal with that seat's file and an equally slow clock read a price that had been written after the cut-off.
@@ -7,6 +7,10 @@ With true clocks it read nothing. Release 0.5.0 does the same.
 **Cause,** from reading the code. `SeatStep::pass_time` takes the seats to the day of each entry's reading, also backwards, and in doubt the feed clock takes the earlier time.
 An ended seat thus gains its channels, and is sent this week's secrets and the next's.
 
-**No fix was tried.** A day that never goes back would let [a fast clock](fast-clock-ends-seats.md) end seats for good.
+**Fix.** The seats' day is never before a sure time: the clock at the last list, or as it has stood for a day on air, plus the air since.
 
-**Test.** `test_a_seat_past_its_last_day_gets_no_key_from_a_slow_clock` is a strict expected failure.
+**Cost.** A fast clock that lasts a day, or under which a list is applied, ends seats until `apply --confirm-returns`.
+
+**Left.** A seat that ended while the servers were off comes back if their clock goes back within two days on air. That looks just like a fast clock that is set.
+
+**Test.** `test_a_seat_past_its_last_day_gets_no_key_from_a_slow_clock`.

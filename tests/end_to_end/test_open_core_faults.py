@@ -16,6 +16,7 @@ from air_decoder import Seat, packets_of
 from harness import kestrel, wait_until
 from server_rig import answered, etcd_of, standbys
 from terminal_daemon import Daemon
+from test_evidence import refuses
 from test_full_disks import move_data, small_disk  # noqa: F401
 from test_known_faults import known_fault
 from test_real_disks_and_links import etcd_leader
@@ -83,12 +84,12 @@ def test_a_write_that_waited_out_a_pause_is_refused_after_the_clocks_were_ahead(
         pytest.fail("a write from 5 s earlier undid an acknowledged one")
 
 
-@known_fault("seats that a fast clock has ended wait for a turn of all seats, and publishing does not")
-def test_paying_seats_read_a_write_after_the_clock_was_past_their_last_day(make_feed, tmp_path):
-    feed = make_feed("--encrypted", rate=1_000_000)
-    sell(feed, tmp_path, range(1, 200_000, 2), days=10)
+@pytest.mark.parametrize("count, rate", [(100_000, 1_000_000), (5000, 8_000_000)])
+def test_paying_seats_read_a_write_after_the_clock_was_past_their_last_day(make_feed, tmp_path, count, rate):
+    feed = make_feed("--encrypted", rate=rate)
+    sell(feed, tmp_path, range(1, 2 * count, 2), days=10)
     # These are half a turn apart, so at most one is lucky.
-    files = [install(feed, tmp_path, seat) for seat in (50_001, 150_001)]
+    files = [install(feed, tmp_path, seat) for seat in (count // 2 + 1, count * 3 // 2 + 1)]
     with Daemon(feed, tmp_path / "one", files[0]) as one, Daemon(feed, tmp_path / "two", files[1]) as two:
 
         def all_say(name, value):
@@ -99,6 +100,9 @@ def test_paying_seats_read_a_write_after_the_clock_was_past_their_last_day(make_
         time.sleep(5)
         wait_until(lambda: all_say("state", "stale"), "the wrong clock to show")
         restart_with_clocks(feed, tmp_path)
+        if count > 5000:  # Their turn takes longer than a test may.
+            assert refuses(feed, "keys have yet to air")
+            return
         write(feed.servers[0], "K0001", 7)
         for daemon in (one, two):
             status, reply = daemon.call("/v1/read?timeout_ms=20000", {"keys": ["K0001"]})
@@ -107,7 +111,6 @@ def test_paying_seats_read_a_write_after_the_clock_was_past_their_last_day(make_
             assert status == 200, reply
 
 
-@known_fault("the seats follow the feed clock's day backwards too")
 def test_a_seat_past_its_last_day_gets_no_key_from_a_slow_clock(make_feed, tmp_path):
     feed = make_feed("--encrypted")
     sell(feed, tmp_path, [2], days=-3)

@@ -43,7 +43,6 @@ def accepts(server, **login):
         return server.redis(**login).hset("K0001", "volume", 7) == 0
 
 
-@known_fault("a restore compares only the names of the channels")
 def test_a_backup_from_before_a_rebuild_gives_no_seat_the_keys_that_it_moved(make_feed, tmp_path):
     first = make_feed("--encrypted", "--channel", "options=K03")
     command(first.servers[0], "backup", tmp_path / "backup")
@@ -53,7 +52,6 @@ def test_a_backup_from_before_a_rebuild_gives_no_seat_the_keys_that_it_moved(mak
     restore_beside_a_limited_seat(feed, tmp_path / "backup", tmp_path)
 
 
-@known_fault("a restore compares only the names of the channels")
 def test_a_backup_from_the_middle_of_a_split_gives_no_seat_its_keys(make_feed, tmp_path):
     feed = make_feed("--encrypted")
     server = feed.servers[0]
@@ -75,7 +73,6 @@ def dropping(packets):
         subprocess.run(["nft", "delete", "table", "ip", "operator"], check=True)
 
 
-@known_fault("a restore asks for the publishers long before it stops the feed")
 def test_a_credential_that_is_revoked_during_a_restore_stays_revoked(make_feed, tmp_path):
     feed = make_feed("--encrypted", "--publisher", "quotes")
     server = feed.servers[0]
@@ -129,7 +126,6 @@ def test_a_roll_leaves_another_publishers_roll_unfinished(make_feed, tmp_path):
         pytest.fail("the answer mixes two days, and does not say so")
 
 
-@known_fault("a restore announces its settings' servers before it looks at --dry-run")
 def test_a_dry_run_gives_no_server_another_list(make_feed, tmp_path):
     feed = make_feed(servers=3)
     first, _, third = feed.servers
@@ -144,7 +140,6 @@ def test_a_dry_run_gives_no_server_another_list(make_feed, tmp_path):
         pytest.fail("the server has taken the dry run's list")
 
 
-@known_fault("a reunion checks only the survivor's signing key")
 def test_a_reunion_with_servers_whose_key_is_retired_leaves_the_feed_running(make_feed, tmp_path):
     feed = make_feed("--sites", "A,A,B", servers=3)
     *lost, survivor = feed.servers
@@ -164,7 +159,6 @@ def test_a_reunion_with_servers_whose_key_is_retired_leaves_the_feed_running(mak
     wait_until(lambda: accepts(survivor), "a write")
 
 
-@known_fault("`seats encrypt` does not wait for the secrets that a restore drew")
 def test_a_prepared_feed_is_encrypted_without_a_gap_after_a_restore(make_feed, tmp_path):
     feed = make_feed()
     server, listed = feed.servers[0], write_list(tmp_path, dict.fromkeys(range(1, 80_000, 2), "*"))

@@ -220,7 +220,8 @@ def test_terminals_carry_on_when_a_feed_is_rebuilt_with_another_schema(make_feed
 def test_a_rebuild_keeps_the_authority_and_retires_the_old_servers(make_feed, tmp_path):
     old = make_feed("--tls", start=False)
     with rebuilt(old, tmp_path, "--clear-air") as new:
-        assert tomllib.loads((old.folder / "root.key").read_text())["last_serial"] == 2
+        recorded = tomllib.loads((old.folder / "root.key").read_text())["last_serial"]
+        assert recorded == tomllib.loads((new.servers[0].bundle / "signing.key").read_text())["serial"] > 1
         config = old.servers[0].config
         config.write_text(config.read_text().replace(f"port = {old.servers[0].port}\n", "port = 9000\n"))
         (stray,) = old.servers = Feed(old.folder).servers

@@ -27,8 +27,11 @@ KeyGate::Verdict KeyGate::judge(const seats::SeatState& state, std::span<const p
   if (is_planned && std::exchange(urgent_, urgent) != urgent)
     transmitter.with_multiplex(
         [&](broadcast::Multiplex& multiplex) { multiplex.cipher().plan().hurry(urgent); });
-  return {.holds_key = !state.coming.empty() && !(is_planned && has_aired_next_key(state, monitors)),
-          .refusal = awaits ? "the seats' new keys have yet to air, after a restore" : ""};
+  return {.holds_key = !state.coming.empty() &&
+                       (!(is_planned && has_aired_next_key(state, monitors)) || (awaits && !state.current)),
+          .refusal = awaits && state.current
+                         ? "the seats' new keys have yet to air, after a restore or a wrong date"
+                         : ""};
 }
 
 bool KeyGate::has_aired_next_key(const seats::SeatState& state,
@@ -49,18 +52,18 @@ void KeyGate::read_plan(const seats::SeatState& state, seats::AirCipher& cipher)
   if (!state.coming.empty()) wraps_of_next_key_ = plan.wraps_of(state.coming.front().key.name());
   weekly_turn_ = plan.turn_of_weekly_secrets();
   seats_turn_ = plan.turn_of_all_seats();
-  wait_after_restore_ = plan.follows_restore() ? seats_turn_ + weekly_turn_ : Duration();
   plan.hurry(urgent_);
 }
 
 bool KeyGate::awaits_seats(const seats::SeatState& state, std::span<const peers::Heartbeat> monitors) {
-  if (wait_after_restore_ < kOnAirDeadline / 2 ||
-      state.week_age >= kMostTurnsAfterRestore * wait_after_restore_)
-    return false;
-  if (!all_seats_heard_ &&
-      has_been_heard(monitors, cipher::name_of((state.renewal ? state.renewal->week : state.week).secret), 1))
-    all_seats_heard_ = state.week_age;
-  return !all_seats_heard_ || state.week_age < *all_seats_heard_ + weekly_turn_ - kOnAirDeadline / 2;
+  if (!state.stranding) return false;
+  const auto [revision, aired] = *state.stranding;
+  if (std::exchange(stranding_, revision) != revision) all_seats_heard_.reset();
+  if (revision_ < revision) return true;
+  const Duration wait = seats_turn_ + weekly_turn_;
+  if (wait < kOnAirDeadline / 2 || aired >= kMostTurnsAfterRestore * wait) return false;
+  if (!all_seats_heard_ && has_been_heard(monitors, revision, 1)) all_seats_heard_ = aired;
+  return !all_seats_heard_ || aired < *all_seats_heard_ + weekly_turn_ - kOnAirDeadline / 2;
 }
 
 }  // namespace kestrel::engine

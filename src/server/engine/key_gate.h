@@ -23,12 +23,12 @@ class KeyGate {
   void read_plan(const seats::SeatState& state, seats::AirCipher& cipher);
   bool awaits_seats(const seats::SeatState& state, std::span<const peers::Heartbeat> monitors);
 
-  std::uint64_t revision_ = 0;  ///< Of the plan that gave the next four.
+  std::uint64_t revision_ = 0;  ///< Of the plan that gave the next three.
   std::size_t wraps_of_next_key_ = 0;
   Duration seats_turn_{};
   Duration weekly_turn_{};
-  Duration wait_after_restore_{};
-  std::optional<Duration> all_seats_heard_;  ///< At this age of the week.
+  std::uint64_t stranding_ = 0;
+  std::optional<Duration> all_seats_heard_;  ///< At this age of that.
   seats::KeyPlan::Urgent urgent_ = seats::KeyPlan::Urgent::kNothing;
 };
 

@@ -65,8 +65,22 @@ void checkpoint_now(NodeContext& node) {
   }
 }
 
+/// A restore would undo any change that came after it had asked.
+Bytes hold_changes(NodeContext& node, Reader arguments) {
+  node.changes_held_until = os::local_now() + std::chrono::seconds(arguments.bounded<std::uint8_t>());
+  const std::shared_ptr<const Schema> schema = node.state_machine.schema();
+  Bytes bytes;
+  Writer out(bytes);
+  out.varint(node.access.table().revision);
+  out.varint(node.state_machine.seats().changes);
+  out.varint(schema ? schema->channels.routes.size() : 0);
+  out.varint(node.transmitter.offered_key_serial());
+  return bytes;
+}
+
 void await_saved(const NodeContext& node) {
   if (!node.catch_up()) throw InputError("it is not caught up");
+  if (os::local_now() < node.changes_held_until.load()) throw InputError("a restore is under way");
   const failover::NodeStatus wanted = node.node_status.get();
   const Instant deadline = os::local_now() + sequencer::kHoldLimit;
   while (node.holders.claim(wanted.lineage).saved < wanted.version) {
@@ -176,6 +190,8 @@ peers::PeerServer::Handlers peer_handlers_of(NodeContext& node, std::function<st
         return change_publishers(node, Reader(arguments));
       case peers::PeerRequest::kSeats:
         return present_seats(node, arguments.empty());
+      case peers::PeerRequest::kHoldChanges:
+        return hold_changes(node, Reader(arguments));
       case peers::PeerRequest::kRecall:
         return recall();
       case peers::PeerRequest::kChangeSeats:

@@ -26,8 +26,10 @@ enum class PeerRequest : std::uint8_t {
   kChangePublishers,  ///< Answers with nothing, or with why that change cannot be made.
   kSeats,  ///< As all that was committed before the call leaves them. With any argument, without their rows.
   kChangeSeats,
-  kAwaitSaved,  ///< Answers once enough servers hold all that was committed before the call.
-  kRecall,      ///< What its disk holds besides the records. This needs no quorum.
+  kAwaitSaved,   ///< Answers once enough servers hold all that was committed before the call.
+  kRecall,       ///< What its disk holds besides the records. This needs no quorum.
+  kHoldChanges,  ///< For a `varint` of seconds it confirms no operator's change. Answers with how far those
+                 ///< have come.
 };
 
 /// A PeerError ends with this if the server does not know this release's calls.

@@ -27,10 +27,7 @@ KeyPlan::KeyPlan(const SeatState& state)
     : part_of_rate(state.coming.empty() && !state.renewal ? kCalmPartOfRate : 1),
       calm_rate_(state.key_rate * (state.renewal ? 1 : kCalmPartOfRate)),
       seats_share_(kSeatsShare * (state.renewal && state.coming.empty() ? kRenewalHaste : 1)),
-      recent_share_(state.keys_before_grant().empty() ? seats_share_ : kFreshShare),
-      // Only a restore has seats in its first revision.
-      follows_restore_(state.current && state.week.number == 1 &&
-                       std::ranges::count(state.rows(), 1U, &SeatRow::gained_at) > 0) {
+      recent_share_(state.keys_before_grant().empty() ? seats_share_ : kFreshShare) {
   parts.push_back({0, Carousel::of_all_seats(state), seats_share_, kLeastOtherTurn});
   parts.push_back({1, Carousel::of_recent_grants(state), recent_share_, kLeastOtherTurn});
   if (const std::optional<AirKey>& key = state.current)

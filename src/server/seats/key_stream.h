@@ -29,8 +29,6 @@ struct KeyPlan {
   /// The same for the weekly secrets, while they are urgent. A seat can open those only once it has its
   /// package.
   [[nodiscard]] Duration turn_of_weekly_secrets() const;
-  /// Whether a restore drew this week's secrets, so that no seat had them beforehand.
-  [[nodiscard]] bool follows_restore() const { return follows_restore_; }
   void hurry(Urgent urgent);
 
   std::vector<Part> parts;
@@ -41,7 +39,6 @@ struct KeyPlan {
   double calm_rate_;
   double seats_share_;
   double recent_share_;
-  bool follows_restore_;
 };
 
 inline Duration turn_of_all_seats(const SeatState& state) { return KeyPlan(state).turn_of_all_seats(); }

@@ -7,14 +7,14 @@ namespace kestrel::seats {
 void KeyTally::follow(const SeatState& state) {
   coming_.clear();
   for (const ComingKey& each : state.coming) coming_.push_back(each.key.name());
-  std::optional<cipher::Name> week;
-  if (state.week.number == 1) week = cipher::name_of(state.week.secret);
-  if (state.renewal) week = state.renewal->week.name();
-  const bool is_other_week = std::exchange(new_week_, week) != week;
+  week_ = cipher::name_of(state.week.secret);
+  renewal_ = state.renewal ? std::optional(state.renewal->week.name()) : std::nullopt;
+  stranding_ = state.stranding ? std::optional(state.stranding->revision) : std::nullopt;
   for (auto& [number, carrier] : carriers_) {
     std::erase_if(carrier.coming,
                   [&](const auto& each) { return std::ranges::count(coming_, each.first) == 0; });
-    if (is_other_week) carrier.listed.clear();
+    std::erase_if(carrier.listed,
+                  [&](const auto& each) { return each.first != renewal_ && each.first != stranding_; });
   }
 }
 
@@ -25,9 +25,12 @@ void KeyTally::take(std::uint8_t carrier, ByteView payload, Instant arrival,
   const std::optional<cipher::KeyFrame> frame = cipher::read_key_frame(payload);
   if (!frame) return;
   const auto listed = boost::icl::interval<Seat>::right_open(frame->listed_from, frame->listed_below);
-  const bool has_new_week =
-      new_week_ && (frame->week == new_week_ || frame->name - *new_week_ <= cipher::kMostWeekSteps);
-  if (has_new_week && !contains(heard.listed, listed) && is_true()) heard.listed += listed;
+  const auto list_under = [&](cipher::Name name) {
+    if (!contains(heard.listed[name], listed) && is_true()) heard.listed[name] += listed;
+  };
+  if (frame->week == renewal_) list_under(frame->week);
+  if (stranding_ && frame->revision >= *stranding_ && frame->name - week_ <= cipher::kMostWeekSteps)
+    list_under(*stranding_);
   if (std::ranges::count(coming_, frame->name) == 0 || !is_true()) return;
   Wraps& wraps = heard.coming[frame->name];
   for (const cipher::Wrap& wrap : frame->wraps) {
@@ -49,7 +52,11 @@ std::map<cipher::Name, std::uint64_t> KeyTally::heard() const {
     if (last_seal_ - carrier.last_seal > kLongestWithoutSeal) continue;
     for (const cipher::Name name : coming_)
       note(name, carrier.coming.contains(name) ? carrier.coming.at(name).heard_twice : 0);
-    if (new_week_) note(*new_week_, carrier.listed.size() > cipher::kLastSeat ? 1 : 0);
+    for (const std::optional<cipher::Name>& name : {renewal_, stranding_}) {
+      if (name)
+        note(*name,
+             carrier.listed.contains(*name) && carrier.listed.at(*name).size() > cipher::kLastSeat ? 1 : 0);
+    }
   }
   return least;
 }

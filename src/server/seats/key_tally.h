@@ -23,8 +23,8 @@ class KeyTally {
   void take(std::uint8_t carrier, ByteView payload, Instant arrival, const std::function<bool()>& is_true);
 
   /// What has been heard on every carrier that has not lost its keys. Under a coming key's name is the number
-  /// of its wraps that have come twice, since a seat can open some only after others. Under that of the
-  /// renewal, or else of the first week, is 1 once every seat's package has come.
+  /// of its wraps that have come twice, since a seat can open some only after others. Under the renewal's,
+  /// and under a stranding's revision, is 1 once every seat's package has come since.
   [[nodiscard]] std::map<cipher::Name, std::uint64_t> heard() const;
 
  private:
@@ -35,11 +35,13 @@ class KeyTally {
   struct HeardCarrier {
     Instant last_seal;
     std::map<cipher::Name, Wraps> coming;
-    boost::icl::interval_set<Seat> listed;
+    std::map<cipher::Name, boost::icl::interval_set<Seat>> listed;
   };
 
   std::vector<cipher::Name> coming_;
-  std::optional<cipher::Name> new_week_;
+  cipher::Name week_ = 0;  ///< Its first step's.
+  std::optional<cipher::Name> renewal_;
+  std::optional<std::uint64_t> stranding_;
   std::map<std::uint8_t, HeardCarrier> carriers_;
   Instant last_seal_;
 };

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/record/channel_set.h"
+#include "base/record/commit.h"
 #include "format/cipher/seat_tree.h"
 
 namespace kestrel::seats {
@@ -12,6 +13,7 @@ using cipher::Secret;
 /// Counted from 1970-01-01, in UTC.
 using Day = std::uint32_t;
 inline constexpr Day kNoLastDay = UINT32_MAX;
+inline Day day_of(FeedTime time) { return static_cast<Day>(time.time_since_epoch() / std::chrono::days(1)); }
 
 inline constexpr std::size_t kMostSeats = 1'000'000;
 /// Every package's secrets air in each turn of the recent grants.

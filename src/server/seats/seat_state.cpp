@@ -11,6 +11,7 @@ namespace {
 
 /// A longer time between two heard versions is an outage.
 constexpr Duration kLongestHeardGap = std::chrono::milliseconds(500);
+constexpr Duration kLongestWrongClock = std::chrono::days(1);
 /// However many seats are barred, a key's carousel turns about this often before the key is used.
 constexpr double kLeastTurns = 3;
 /// As release 0.5.0 reckoned.
@@ -33,12 +34,14 @@ class SeatStep {
     state_.changes = change.number;
     state_.last_change = cipher::name_of(change.seed);
     state_.key_rate = change.key_rate;
+    if (!orders_.is_outdated) state_.sure_time = state_.untried_time = commit_.reading();
     revise_rows(change.grants);
     if (change.encrypts && !state_.is_encrypting()) state_.owes_key = true;
   }
 
   void pass_time(Version heard) {
-    if (day() != state_.today) revise_rows({});
+    if (day() != state_.today && revise_rows({}) && !orders_.is_outdated)
+      state_.stranding = {state_.revision};
     if (heard != state_.heard) {
       const Duration span = std::clamp(commit_.reading() - state_.heard_at, Duration(), kLongestHeardGap);
       state_.heard = heard;
@@ -76,11 +79,22 @@ class SeatStep {
   }
 
  private:
-  [[nodiscard]] Day day() const {
-    return static_cast<Day>(commit_.reading().time_since_epoch() / std::chrono::days(1));
+  [[nodiscard]] Day day() const { return day_of(std::max(commit_.reading(), state_.sure_time)); }
+
+  void pass_sure_time(Duration span) {
+    state_.sure_time += span;
+    state_.untried_time += span;
+    state_.untried_age += span;
+    if (state_.untried_age < kLongestWrongClock) return;
+    state_.sure_time = std::max(state_.sure_time, std::min(state_.untried_time, commit_.reading()));
+    state_.untried_time = commit_.reading();
+    state_.untried_age = {};
   }
 
   void pass_air(Duration span) {
+    if (!orders_.is_outdated) pass_sure_time(span);
+    if (state_.stranding) state_.stranding->aired += span;
+    if (state_.stranding && state_.stranding->aired > kWeek) state_.stranding.reset();
     state_.week_age += span;
     for (ComingKey& key : state_.coming) {
       key.aired += span;
@@ -146,8 +160,8 @@ class SeatStep {
     state_.week.go_on(1);
   }
 
-  /// Takes the table to this entry's day too.
-  void revise_rows(std::span<const Grant> grants) {
+  /// Takes the table to this entry's day too. Says whether any seat gains a channel.
+  bool revise_rows(std::span<const Grant> grants) {
     ++state_.revision;
     std::span<const SeatRow> old = state_.rows();
     std::vector<SeatRow> rows;
@@ -162,9 +176,11 @@ class SeatStep {
       old = old.subspan(is_known ? 1 : 0);
       grants = grants.subspan(is_granted ? 1 : 0);
     }
-    if (std::ranges::count(rows, state_.revision, &SeatRow::gained_at) > 0) step_on();
+    const bool gains = std::ranges::count(rows, state_.revision, &SeatRow::gained_at) > 0;
+    if (gains) step_on();
     state_.table = std::make_shared<const std::vector<SeatRow>>(std::move(rows));
     state_.today = day();
+    return gains;
   }
 
   [[nodiscard]] bool is_tag_taken(const AirKey& key) const {
@@ -212,6 +228,7 @@ SeatState first_seat_state(SeatChange change, FeedTime now) {
   step.take(change);
   step.pass_time(0);
   if (change.encrypts) step.use_first_coming();
+  if (!change.grants.empty()) state.stranding = {1};
   return state;
 }
 

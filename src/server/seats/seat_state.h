@@ -46,6 +46,12 @@ struct Renewal {
   Duration air_owed{};  ///< Until every seat has had them often enough, if that is never hastened.
 };
 
+/// Seats that pay have been left without their secrets, by a new history or by a date that went back.
+struct Stranding {
+  std::uint64_t revision = 0;
+  Duration aired{};
+};
+
 /// What an entry says of the keys, beside any change.
 struct KeyOrders {
   bool holds_key = false;    ///< No key comes into use at it.
@@ -75,6 +81,14 @@ struct SeatState {
   std::uint64_t keys_used = 0;  ///< With the current one.
   std::uint64_t lost_at = 0;    ///< The revision at which a seat last lost a channel.
 
+  std::optional<Stranding> stranding;
+
+  /// The seats' day is never before this. It is the clock at the last change, or as it has stood for a day on
+  /// air, and the air since. So a slow clock revives no seat, and a fast one that is soon set ends none for
+  /// good.
+  FeedTime sure_time;
+  FeedTime untried_time;  ///< What will be sure after that day.
+  Duration untried_age{};
   Duration week_age{};
   Version heard = 0;
   FeedTime heard_at;

@@ -49,6 +49,20 @@ void read_steps(Reader& in, SeatState& state) {
   });
 }
 
+void write_sure_time(Writer& out, const SeatState& state) {
+  for (const FeedTime time : {state.sure_time, state.untried_time})
+    out.fixed(time.time_since_epoch().count());
+  out.varint(state.untried_age.count());
+  out.varint(state.stranding ? state.stranding->revision : 0);
+  if (state.stranding) out.varint(state.stranding->aired.count());
+}
+
+void read_sure_time(Reader& in, SeatState& state) {
+  for (FeedTime* time : {&state.sure_time, &state.untried_time}) *time = read_feed_time(in);
+  state.untried_age = read_air_time(in);
+  if (const std::uint64_t revision = in.varint()) state.stranding = {revision, read_air_time(in)};
+}
+
 }  // namespace
 
 void write_seat_state(Writer& out, const SeatState& state) {
@@ -84,6 +98,7 @@ void write_seat_state(Writer& out, const SeatState& state) {
     out.varint(row.gained_at);
   }
   write_steps(out, state);
+  write_sure_time(out, state);
   out.varint(state.renewal ? 1 : 0);
   if (!state.renewal) return;
   write_week(out, state.renewal->week);
@@ -121,6 +136,7 @@ SeatState read_seat_state(Reader& in, bool is_outdated) {
   state.table = std::make_shared<const std::vector<SeatRow>>(std::move(rows));
   if (is_outdated) return state;
   read_steps(in, state);
+  read_sure_time(in, state);
   if (in.bounded(1) == 1) state.renewal = {read_week(in), read_week(in), read_air_time(in)};
   return state;
 }

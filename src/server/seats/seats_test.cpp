@@ -207,6 +207,25 @@ TEST_F(Seats, EndWithTheirLastDayAndReturnIfTheClockWasWrong) {
   EXPECT_EQ(reads(1), kBoth);
 }
 
+TEST_F(Seats, ThatEndedOverADayAgoStayEndedUnderASlowClock) {
+  grant({{1, kBoth, state_.today + 1}});
+  commit_.time += 1000h;
+  for (const FeedTime end = commit_.time + 49h; commit_.time < end; commit_.time += 500ms) commit();
+  commit_.time -= 2000h;
+  run(1s);
+  EXPECT_EQ(state_.package_of(1), kNone);
+}
+
+TEST_F(Seats, TakeNoStepAndNoRenewalAtTheEntriesOfAnEarlierRelease) {
+  for (const ChannelSet package : {kBoth, kNone})
+    state_.apply(commit_, encode_seat_change({.number = state_.changes + 1, .grants = {{1, package}}}), 0,
+                 {.is_outdated = true});
+  EXPECT_EQ(state_.week.step, 0U);
+  EXPECT_FALSE(state_.renewal);
+  commit();
+  EXPECT_TRUE(state_.renewal);
+}
+
 TEST_F(Seats, LoseNoNoticeToAnOutage) {
   grant({{1, kBoth}, {2, kBoth}});
   install(2);

@@ -99,7 +99,10 @@ class FeedWriter {
     lines_ = settled.lines;
     if (has_authority_beside(word.root_file)) authority_ = read_authority(word.root_file.parent_path());
     lineage_ = cluster::lineage_after(settled.heard.lineage, os::wall_now());
-    signing_key_ = next_signing_key(word.root_file, settled.heard.key_serial);
+    // Another copy of the root key may have certified later keys, but hardly one in every minute.
+    const auto minute =
+        static_cast<std::uint32_t>(os::wall_now().time_since_epoch() / std::chrono::minutes(1));
+    signing_key_ = next_signing_key(word.root_file, std::max(settled.heard.key_serial, minute));
     root_ = change_root_key(word.root_file,
                             [&](settings::RootKey& key) { key.has_seats |= state_.seats.exists(); });
     state_.controls.key_serial = signing_key_.serial;

@@ -65,4 +65,21 @@ std::optional<Memory> recall_from(const settings::ServerConfig& config,
   }
 }
 
+bool Progress::is_within(const Memory& memory) const {
+  return publishers <= memory.state.controls.publishers.revision && seats <= memory.state.seats.changes &&
+         routes <= memory.channels.routes.size();
+}
+
+std::optional<Progress> hold_changes(const settings::ServerConfig& config,
+                                     const settings::ServerAddress& server, std::chrono::seconds hold) try {
+  Bytes question;
+  Writer(question).varint(hold.count());
+  const Bytes answer =
+      peers::PeerClient(config, server).ask(peers::PeerRequest::kHoldChanges, question, kPeerPortPatience);
+  Reader in(answer);
+  return Progress{in.varint(), in.varint(), in.varint(), in.varint()};
+} catch (const peers::PeerError&) {
+  return std::nullopt;
+}
+
 }  // namespace kestrel::admin

@@ -31,4 +31,18 @@ Bytes answer_recall(const settings::ServerConfig& server);
 std::optional<Memory> recall_from(const settings::ServerConfig& config,
                                   const settings::ServerAddress& server);
 
+/// How far the operators' changes have come on a running server.
+struct Progress {
+  std::uint64_t publishers = 0;
+  std::uint64_t seats = 0;
+  std::uint64_t routes = 0;
+  std::uint64_t held_key_serial = 0;
+
+  [[nodiscard]] bool is_within(const Memory& memory) const;
+  bool operator==(const Progress&) const = default;
+};
+/// The server confirms no further change for `hold`. Gives nothing if it does not answer.
+std::optional<Progress> hold_changes(const settings::ServerConfig& config,
+                                     const settings::ServerAddress& server, std::chrono::seconds hold);
+
 }  // namespace kestrel::admin

@@ -19,6 +19,8 @@ namespace kestrel::admin {
 namespace {
 
 constexpr Duration kRestartPatience = std::chrono::minutes(2);
+/// Time enough to give every server its order.
+constexpr std::chrono::seconds kHoldOfChanges{20};
 
 bool holds_before_restart_is_late(const std::function<bool()>& condition) {
   for (const Instant deadline = os::local_now() + kRestartPatience; !condition();) {
@@ -66,10 +68,10 @@ std::string describe_loss(const std::optional<cluster::LogPosition>& log) {
 }  // namespace
 
 Restoration::Restoration(settings::ServerConfig config, const std::vector<std::string>& confirmed_off,
-                         const config::ServerList& saved)
+                         const config::ServerList& saved, bool is_dry_run)
     : config_(std::move(config)), statuses_(config_.servers.size()) {
   const std::uint64_t own_revision = config_.servers_revision;
-  if (has_certificates(config_)) ask_servers(saved);
+  if (has_certificates(config_)) ask_servers(saved, is_dry_run);
   for (const std::string& name : confirmed_off) {
     if (std::ranges::count(config_.servers, name, &settings::ServerAddress::name) == 0)
       throw InputError("the feed has no server called " + name);
@@ -99,13 +101,13 @@ Restoration::Restoration(settings::ServerConfig config, const std::vector<std::s
   if (is_stopped_here() && exists(config_.log_folder())) own_disk_.emplace(config_.log_folder());
 }
 
-void Restoration::ask_servers(const config::ServerList& saved) {
+void Restoration::ask_servers(const config::ServerList& saved, bool is_dry_run) {
   const std::uint64_t own_revision = config_.servers_revision;
   for (config::ServerList list = config_.list();;) {
     const cluster::ClusterSettings settings = peers::cluster_settings_of(config_);
     cluster::SupervisorLinks& links = links_.emplace(settings);
     // As this server would at its start, since one that has not heard of it refuses its certificate.
-    if (list.revision == own_revision) links.announce(settings);
+    if (list.revision == own_revision && !is_dry_run) links.announce(settings);
     statuses_ = links.ask_all(cluster::kSilenceTimeout);
     for (const std::optional<cluster::MemberStatus>& status : statuses_) {
       if (status && status->list.revision > list.revision) list = status->list;
@@ -229,9 +231,41 @@ SettledState Restoration::settle(checkpoint::Checkpoint state, Past past, Operat
         "`last_serial` as --key-serial");
   }
   word.heard.key_serial = std::max(word.heard.key_serial, uplink::read_highest_air(config_).key_serial);
-  if (!memories_) memories_ = recall();
-  require_current_key(config_, current_key_serial(memory_of(state), *memories_, word));
+  if (!memories_) {
+    for (const std::size_t server : answering_)
+      progress_[server] = hold_changes(config_, config_.servers[server], {});
+    memories_ = recall();
+  }
+  const std::uint32_t key_serial = current_key_serial(memory_of(state), *memories_, word);
+  require_current_key(config_, key_serial);
+  if (past == Past::kWhole) require_key_everywhere(key_serial);
   return settle_authority(config_, std::move(state), past, *memories_, word);
+}
+
+/// A server with a retired key vouches for no report, so a feed that runs would stop.
+void Restoration::require_key_everywhere(std::uint32_t current) const {
+  for (const auto& [server, progress] : progress_) {
+    if (!progress || progress->held_key_serial >= current) continue;
+    throw InputError(
+        fmt::format("{} holds key {}, which key {} has retired. Give it that key, and run this again",
+                    config_.servers[server].name, progress->held_key_serial, current));
+  }
+}
+
+void Restoration::hold_further_changes() const {
+  for (const auto& [server, before] : progress_) {
+    const std::optional<Progress> now = hold_changes(config_, config_.servers[server], kHoldOfChanges);
+    const auto has_it = std::bind_front(&Progress::is_within, now.value_or(Progress()));
+    if (now ? now == before || now == Progress{.held_key_serial = now->held_key_serial} ||
+                  std::ranges::any_of(memories_.value(), has_it)
+            : !statuses_[server]->writes)
+      continue;
+    for (const std::size_t other : answering_) hold_changes(config_, config_.servers[other], {});
+    throw InputError(
+        config_.servers[server].name +
+        (now ? " has taken a change of publishers, seats or channels meanwhile" : " no longer answers") +
+        ", so nothing has been restored. Run this again");
+  }
 }
 
 Lineage Restoration::highest_known(std::uint32_t key_serial) {
@@ -262,6 +296,7 @@ Lineage Restoration::begin(SettledState& settled) {
       std::max({heard.lineage, state.lineage, highest_known(heard.key_serial)}), os::wall_now());
   state.servers = config_.servers_revision > 0 ? config::encode_server_list(config_.list()) : "";
   stage(state);
+  hold_further_changes();
   if (!settled.unmarked_root.empty()) record_seats(settled.unmarked_root);
   cluster::RestoreOrder order{{state.lineage, state.store.version()}, left_out_, {}, config_.list()};
   for (const std::size_t server : answering_) order.recipients.push_back(config_.servers[server].name);

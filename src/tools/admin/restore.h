@@ -14,7 +14,7 @@ class Restoration {
   /// among `confirmed_off`.
   /// The list that a backup has `saved` counts too, unless the feed runs or this server is not in it.
   Restoration(settings::ServerConfig config, const std::vector<std::string>& confirmed_off,
-              const config::ServerList& saved = {});
+              const config::ServerList& saved = {}, bool is_dry_run = false);
 
   /// With that list.
   [[nodiscard]] const settings::ServerConfig& config() const { return config_; }
@@ -42,7 +42,7 @@ class Restoration {
   [[nodiscard]] std::string finish(Lineage lineage);
 
  private:
-  void ask_servers(const config::ServerList& saved);
+  void ask_servers(const config::ServerList& saved, bool is_dry_run);
   [[nodiscard]] std::vector<Memory> recall() const;
   [[nodiscard]] checkpoint::Checkpoint salvage_stopped();
   [[nodiscard]] bool is_stopped_here() const;
@@ -50,6 +50,8 @@ class Restoration {
   [[nodiscard]] std::string names_of(cluster::ServerSet servers) const;
   [[nodiscard]] Lineage highest_known(std::uint32_t key_serial);
   void stage(const checkpoint::Checkpoint& state);
+  void hold_further_changes() const;
+  void require_key_everywhere(std::uint32_t current) const;
   void deliver(const cluster::RestoreOrder& order);
   [[nodiscard]] cluster::ServerSet yet_to_take(Lineage lineage, const cluster::MemberStatuses& now) const;
   void await_quorum(Lineage lineage);
@@ -59,6 +61,7 @@ class Restoration {
   cluster::MemberStatuses statuses_;
   std::vector<std::size_t> answering_;  ///< This server comes first.
   std::optional<std::vector<Memory>> memories_;
+  std::map<std::size_t, std::optional<Progress>> progress_;  ///< By server, from before those.
   std::vector<std::string> left_out_;
   cluster::ServerSet off_;                      ///< Without this server.
   std::optional<cluster::LogFolder> own_disk_;  ///< If this server is stopped, and has a log folder.

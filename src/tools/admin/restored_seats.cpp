@@ -25,13 +25,22 @@ void keep_used_numbers(const seats::SeatState& known, seats::SeatState& state) {
   state.table = std::make_shared<const std::vector<seats::SeatRow>>(std::move(rows));
 }
 
+/// The channels of `latest` that have or will have keys which air on a channel of another name in `restored`.
+ChannelSet undone_channels(const ChannelTable& restored, const ChannelTable& latest) {
+  const KeyRouter router(restored);
+  ChannelSet undone;
+  for (const KeyRun& run : KeyRouter(latest, KeyRoute::kFilling).runs()) {
+    for (const ChannelIndex channel : router.channels_of(run.range)) {
+      if (restored.name(channel) != latest.name(run.channel)) undone.add(run.channel);
+    }
+  }
+  return undone;
+}
+
 /// The keys of a later channel go back to an earlier one, whose seats were not sold them.
 std::vector<seats::Grant> read_grants(const std::filesystem::path& list, const ChannelTable& restored,
                                       const ChannelTable& latest) {
-  ChannelSet undone;
-  for (const ChannelIndex channel : latest.all()) {
-    if (channel > 0 && !restored.find(latest.name(channel))) undone.add(channel);
-  }
+  const ChannelSet undone = undone_channels(restored, latest);
   std::vector<seats::Grant> grants =
       read_seat_list(csv::unpacked_file(list), undone.empty() ? restored : latest);
   const auto is_limited = [](const seats::Grant& grant) {
@@ -39,8 +48,9 @@ std::vector<seats::Grant> read_grants(const std::filesystem::path& list, const C
   };
   if (undone.empty() || std::ranges::none_of(grants, is_limited)) return grants;
   throw InputError(fmt::format(
-      "that state lacks the channels {}, so other channels' seats would read their keys. Give a list of only "
-      "the seats that have *. Then run `kestrel add-channel` again, and apply the whole list",
+      "that state lacks the channels {} or some of their keys, so other channels' seats would read those. "
+      "Give a list of only "
+      "the seats that have *. Then run `kestrel add-channel` or the rebuild again, and apply the whole list",
       latest.names_of(undone)));
 }
 

@@ -43,7 +43,11 @@ void require_confirmed_returns(const seats::SeatState& state, std::span<const se
   constexpr std::size_t kMostNamed = 10;
   std::vector<seats::Seat> returning;
   for (const seats::SeatRow& row : state.rows()) {
-    if (row.gained_at == 0 || !row.grant.channels.empty()) continue;
+    // Any change has the seats believe the clock again.
+    const bool ended_by_a_later_date = row.grant.last_day < state.today &&
+                                       row.grant.last_day >= seats::day_of(state.heard_at) &&
+                                       state.heard != 0;
+    if (!ended_by_a_later_date && (row.gained_at == 0 || !row.grant.channels.empty())) continue;
     const auto grant = std::ranges::lower_bound(wanted, row.grant.seat, {}, &seats::Grant::seat);
     if (grant != wanted.end() && grant->seat == row.grant.seat && !grant->channels.empty())
       returning.push_back(grant->seat);

@@ -34,7 +34,8 @@ struct Restore {
     const admin::OperatorsWord word = flags.word(config, config_file);
     const std::string held =
         fmt::format("{} records at version {}", backup.store.record_count(), backup.store.version());
-    admin::Restoration restoration(config, flags.confirmed_off(), config::decode_server_list(backup.servers));
+    admin::Restoration restoration(config, flags.confirmed_off(), config::decode_server_list(backup.servers),
+                                   dry_run);
     admin::SettledState settled = restoration.settle(
         std::move(backup), rehearsal ? admin::Past::kOfAnotherFeed : admin::Past::kMayBeLost, word);
     fmt::print("{}", restoration.describe());
