@@ -175,7 +175,6 @@ def test_a_full_disk_does_not_keep_a_returned_site_off(make_feed, small_disk):  
         pytest.fail("one site acknowledged a write after the other had crashed")
 
 
-@known_fault("a server that applies no versions judges a witness by a feed clock that has since gone back")
 def test_a_full_disk_does_not_overrule_a_witness_that_reads(make_feed, small_disk, tmp_path):  # noqa: F811
     _, outside, enter = small_disk
     feed, offset = make_feed(servers=3, start=False), tmp_path / "offset"

@@ -95,6 +95,7 @@ std::string Testimony::trouble(Lineage present, FeedTime now) const {
 std::vector<failover::WitnessReport> witness_reports(std::span<const Testimony> testimonies,
                                                      const failover::NodeStatus& server, Instant now) {
   if (testimonies.empty() || server.role < failover::Role::kStandby || !server.barred.empty()) return {};
+  if (now - server.applied_at > kOnAirDeadline) return {};  // It may have missed a step of the feed clock.
   const FeedTime feed_time = server.feed_time(now).value_or(FeedTime()) + server.stamp_lead;
   std::map<std::string, failover::WitnessReport> by_destination;
   bool any_reads = false;
