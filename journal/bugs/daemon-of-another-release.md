@@ -10,7 +10,8 @@ folder.
 **Cause.** A door's name has the digest of the protocol, and the daemon's claim does not. So the program finds no door,
 but `is_claimed_by_daemon` makes it wait for one without end.
 
-**Fix.** None has been tried.
+**Fix.** A program that finds another release listening in its folder uses a folder inside it, which is named for its own protocol.
 
-**Test.** `test_a_program_reads_beside_its_users_daemon_of_another_release` in
-`tests/end_to_end/test_open_connector_faults.py` is an expected failure.
+**What is left.** That terminal has a floor of its own. A program of 0.5.0 still waits beside a later daemon.
+
+**Test.** `test_a_program_reads_beside_its_users_daemon_of_another_release`.

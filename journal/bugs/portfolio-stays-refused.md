@@ -9,7 +9,6 @@ program's own terminal.
 **Cause.** A read that was refused for room stays refused. `Valuer` keeps that watch of prices, and opens another only
 when the rules or the keys change.
 
-**Fix.** None has been tried.
+**Fix.** After a refusal, the next call opens its watches afresh.
 
-**Test.** `test_a_portfolio_is_valued_once_a_full_cache_has_room_again` in
-`tests/end_to_end/test_open_connector_faults.py` is an expected failure.
+**Test.** `test_a_portfolio_is_valued_once_a_full_cache_has_room_again`.

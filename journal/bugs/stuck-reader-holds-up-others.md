@@ -10,7 +10,8 @@ s. Without pauses the longest wait was 0.25 s.
 user's whole allowance for calls in transit. Other answers over 32 KiB are then `contended`, which a watch takes for no
 news.
 
-**Fix.** None has been tried.
+**Fix.** A call counts for at most 64 MiB, and a program gets no more once it has that much. So it never has all of its user's 128.
 
-**Test.** `test_a_program_that_is_stuck_on_a_large_answer_holds_up_no_other` in
-`tests/end_to_end/test_open_connector_faults.py` is an expected failure.
+**Cost.** Four of the largest answers can be in transit at once, not two. Two stuck programs can still hold up a third for 5 s.
+
+**Test.** `test_a_program_that_is_stuck_on_a_large_answer_holds_up_no_other`.

@@ -197,7 +197,6 @@ def test_a_program_whose_locale_has_a_decimal_comma_values_a_portfolio(make_feed
     assert said == "1.25\n"
 
 
-@known_fault("a program waits for the daemon that claims its folder, though it cannot speak to that one")
 def test_a_program_reads_beside_its_users_daemon_of_another_release(feed, tmp_path):
     with kestrel.Terminal(feed.terminal_config):
         (door,) = tmp_path.glob("state/**/*.socket")
@@ -237,7 +236,6 @@ def test_a_signals_handler_may_call_a_publisher(feed):
         fail_unless_it_ends(program)
 
 
-@known_fault("a portfolio keeps a watch that was refused, and that stays refused")
 def test_a_portfolio_is_valued_once_a_full_cache_has_room_again(make_feed):
     keys = [f"K{number:05}" for number in range(20_000)]
     records = "symbol,last,currency\n" + "".join(f"{key},1,USD\n" for key in keys)
@@ -274,7 +272,6 @@ terminal.pin(time.time_ns() + 10**10).read(["LONG"] * 10_000, ["name"], on_progr
 """
 
 
-@known_fault("an answer that nobody takes counts for 5 s against the allowance of all its user's programs")
 def test_a_program_that_is_stuck_on_a_large_answer_holds_up_no_other(make_feed, tmp_path):
     feed = make_feed()
     feed.redis().hset("LONG", "name", "x" * 8000)

@@ -108,6 +108,18 @@ std::vector<Door> path_doors(const config::TerminalConfig& config) {
   return doors;
 }
 
+std::vector<Door> other_releases_doors(const config::TerminalConfig& config) {
+  const Door own = folder_door(config);
+  const std::string stem = own.name.substr(0, own.name.rfind('-'));
+  std::vector<Door> doors;
+  std::error_code unseen;
+  for (const auto& entry : std::filesystem::directory_iterator(own.folder, unseen)) {
+    const std::string name = entry.path().filename();
+    if (name.starts_with(stem) && name != own.name) doors.push_back({name, own.folder});
+  }
+  return doors;
+}
+
 bool is_any_attended(const std::vector<Door>& doors) {
   return std::ranges::any_of(doors, [](const Door& door) { return door.knock().has_value(); });
 }

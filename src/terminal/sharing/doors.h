@@ -28,6 +28,8 @@ std::vector<uid_t> trusted_users();
 std::vector<Door> trusted_daemon_doors(const config::TerminalConfig& config);
 /// Those of them that serve this state folder. Unlike the folder's own door, these outlast its deletion.
 std::vector<Door> path_doors(const config::TerminalConfig& config);
+/// Those in the state folder that this release cannot speak to.
+std::vector<Door> other_releases_doors(const config::TerminalConfig& config);
 bool is_any_attended(const std::vector<Door>& doors);
 
 /// A host's listening sockets. A socket that cannot be made costs a warning. For one thread at a time.

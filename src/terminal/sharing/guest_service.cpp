@@ -18,6 +18,7 @@ struct GuestSession {
 
   std::mutex mutex;
   std::map<ObjectId, Object> objects;
+  Allowance in_transit{kMostBytesInTransit / 2};
 };
 
 namespace {
@@ -210,7 +211,12 @@ class GuestService {
 
   [[nodiscard]] Lease lease_for(std::size_t bytes) const {
     if (bytes <= kSmallFrameBytes) return nullptr;
-    if (Lease lease = premises_.in_transit.take(user_, bytes)) return lease;
+    // So one program, which may be stuck, never has all of its user's half.
+    bytes = std::min(bytes, kMostBytesInTransit / 4);
+    if (Lease programs = session_->in_transit.take(user_, bytes)) {
+      if (Lease users = premises_.in_transit.take(user_, bytes))
+        return std::make_shared<std::pair<Lease, Lease>>(std::move(programs), std::move(users));
+    }
     throw Unavailable({Readiness::kWaiting, Cause::kContended, "too many large calls are under way already"});
   }
 

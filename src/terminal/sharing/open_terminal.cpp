@@ -74,6 +74,8 @@ std::shared_ptr<Terminal::Inner> open_terminal(const std::filesystem::path& file
   const bool shapes_its_own = options.cache_bytes || options.trusts_clock || options.wrap_source;
   if (options.sharing == Sharing::kAttached && shapes_its_own)
     throw InputError("cache_bytes, trusts_clock and wrap_source are for a terminal of the program's own");
+  if (options.sharing == Sharing::kAutomatic && is_any_attended(other_releases_doors(config)))
+    config.state_folder /= fmt::format("release-{:08x}", protocol_digest());
   const bool may_attach = options.sharing == Sharing::kAutomatic || options.sharing == Sharing::kAttached;
   return may_attach && !shapes_its_own ? attach_or_run(config, options) : run_terminal(config, options);
 }

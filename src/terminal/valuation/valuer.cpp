@@ -52,7 +52,9 @@ auto Valuer::under_current_rules(const Wait& wait, const auto& read) {
       if (!follow_rules(wait)) return result;
     } catch (const Refused&) {
       // A rebuilt feed may lack a field that the old rules named.
-      if (!follow_rules(wait)) throw;
+      if (follow_rules(wait)) continue;
+      feed_.reset();  // A watch that was refused for room stays so, and the next call must open another.
+      throw;
     }
   }
 }
