@@ -10,6 +10,12 @@ that had the right three servers but no `servers_revision`. The removed bundle t
 
 **Cause.** While the list's revision is 0, servers admit every certificate of their authority. By reading, a feed that is moved by a restore from first bundles does so too.
 
-**Fix.** None yet.
+**Fix.** A rebuild of three or more servers under the old authority begins at revision 1. Checking callers at revision 0 too was tried first,
+and refused the restore by which an overlooked server gets back in.
 
-**Test.** `test_a_rebuild_with_the_first_servers_lets_no_removed_one_back_in`, expected to fail.
+**Cost.** Such a feed's servers and sites are changed by `kestrel server`, and no longer by editing `[[servers]]`.
+
+**Left.** A rebuild forgets [which certificates were revoked](removed-server-still-operated.md). A rebuild as a lone server, and a feed that is moved with a backup from
+before its first change, admit every certificate.
+
+**Test.** `test_a_rebuild_with_the_first_servers_lets_no_removed_one_back_in`.

@@ -10,6 +10,6 @@ If the first `reunite` was killed instead, nothing was lost. In three other runs
 
 **Cause.** `Restoration::begin` takes a lineage above whatever the servers hold by then. The order does not name the log that was stopped, so a server obeys it although it has gone on since.
 
-**Fix.** None yet. A server should take such an order only while it is still stopped for that command.
+**Fix.** The order names the stop in which each server's disk was read, and a server obeys it only while it is still in that stop.
 
-**Test.** `test_the_slower_of_two_reunions_discards_no_write`, expected to fail.
+**Test.** `test_the_slower_of_two_reunions_discards_no_write`.

@@ -209,7 +209,6 @@ def change_key(server, file, serial):
     wait_until(lambda: server.status().get("air", {}).get("key_serial") == serial, "the new key")
 
 
-@known_fault("servers check their callers only once their list has changed")
 def test_a_rebuild_with_the_first_servers_lets_no_removed_one_back_in(make_feed, tmp_path):
     first = make_feed("--tls", "--hosts", "127.0.0.1,127.0.0.2,127.0.0.3", servers=3)
     server = first.servers[0]
@@ -279,7 +278,6 @@ def test_a_restore_gives_no_load_to_a_namesake_of_its_publisher(make_feed, tmp_p
     assert "belongs to publisher" in done.stderr
 
 
-@known_fault("a reunion does not check that the log is still the one that it stopped")
 def test_the_slower_of_two_reunions_discards_no_write(make_feed, tmp_path):
     feed = make_feed("--encrypted", "--sites", "A,A,B", servers=3)
     (*lost, survivor), listed = feed.servers, write_list(tmp_path, {1: "*"})

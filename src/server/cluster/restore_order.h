@@ -12,6 +12,8 @@ struct RestoreOrder {
   std::vector<std::string> left_out;
   std::vector<std::string> recipients;  ///< Every server to which this restore gives a permit.
   config::ServerList servers;  ///< The latest list that the command found, with those that are left out.
+  /// If the state was read from stopped logs: a server obeys only while it is in one of these stops.
+  std::vector<std::uint64_t> stops;
 };
 
 }  // namespace kestrel::cluster

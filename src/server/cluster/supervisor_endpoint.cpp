@@ -134,7 +134,9 @@ class Service final : public supervision::Supervision::Service {
 
   Status OrderRestore(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
     return answer(*request, [&] {
-      return request->lineage() > status_.get().lineage &&
+      const MemberStatus status = status_.get();
+      if (!request->stops().empty() && std::ranges::count(request->stops(), status.stop) == 0) return false;
+      return request->lineage() > status.lineage &&
              staging_.order({{request->lineage(), request->version()},
                              {request->left_out().begin(), request->left_out().end()},
                              {request->recipients().begin(), request->recipients().end()},

@@ -327,6 +327,7 @@ bool SupervisorLinks::order_restore(std::size_t server, const RestoreOrder& orde
   supervision::Request request = links_[server].envelope;
   request.mutable_left_out()->Assign(order.left_out.begin(), order.left_out.end());
   request.mutable_recipients()->Assign(order.recipients.begin(), order.recipients.end());
+  request.mutable_stops()->Assign(order.stops.begin(), order.stops.end());
   request.set_lineage(order.state.lineage);
   request.set_version(order.state.version);
   request.set_list(config::encode_server_list(order.servers));

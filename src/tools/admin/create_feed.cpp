@@ -58,6 +58,10 @@ class FeedWriter {
     } else {
       begin_afresh();
     }
+    // The old authority may have certified servers that are gone, and a first list admits every certificate.
+    const config::ServerList list = feed_.settings.list();
+    if (authority_ && list.revision == 0 && list.servers.size() >= config::kFewestServers)
+      feed_.settings_text = shared_part_with(feed_.settings_text, {1, list.servers});
     if (feed_.tls && !authority_)
       authority_ = cluster::make_authority("Kestrel Feed " + config::feed_id_text(root_.feed));
   }

@@ -156,6 +156,7 @@ SettledState Restoration::stop_and_salvage(Past past, const OperatorsWord& word)
     };
     if (!holds_before_restart_is_late(has_read_its_disk))
       throw std::runtime_error(config_.servers[server].name + " has not read its disk. Run this again");
+    stops_.push_back(statuses_[server]->stop);
   }
   is_reunion_ = past == Past::kWhole;
   return settle(salvage_stopped(), past, word);
@@ -298,7 +299,7 @@ Lineage Restoration::begin(SettledState& settled) {
   stage(state);
   hold_further_changes();
   if (!settled.unmarked_root.empty()) record_seats(settled.unmarked_root);
-  cluster::RestoreOrder order{{state.lineage, state.store.version()}, left_out_, {}, config_.list()};
+  cluster::RestoreOrder order{{state.lineage, state.store.version()}, left_out_, {}, config_.list(), stops_};
   for (const std::size_t server : answering_) order.recipients.push_back(config_.servers[server].name);
   // If the others can go on alone, a permit on a stopped disk could only grow old.
   if (!majority_answers() && is_stopped_here()) {

@@ -63,6 +63,7 @@ class Restoration {
   std::optional<std::vector<Memory>> memories_;
   std::map<std::size_t, std::optional<Progress>> progress_;  ///< By server, from before those.
   std::vector<std::string> left_out_;
+  std::vector<std::uint64_t> stops_;
   cluster::ServerSet off_;                      ///< Without this server.
   std::optional<cluster::LogFolder> own_disk_;  ///< If this server is stopped, and has a log folder.
   bool is_reunion_ = false;
