@@ -1,11 +1,10 @@
 #include "server/cluster/clogged_links.h"
 
-#include <linux/bpf.h>  // For the states of TCP. The C library has them too, but with an older tcp_info.
 #include <linux/inet_diag.h>
 #include <linux/rtnetlink.h>
 #include <linux/sock_diag.h>
-#include <linux/tcp.h>
 #include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
@@ -22,10 +21,21 @@
 namespace kestrel::cluster {
 namespace {
 
+/// The kernel's tcp_info, of which the C library has only the start. Their headers cannot be mixed.
+struct TcpTraffic {
+  std::array<std::byte, offsetof(tcp_info, tcpi_total_retrans) + sizeof(std::uint32_t)> start;
+  std::array<std::uint64_t, 2> pacing_rates;
+  std::uint64_t bytes_acked;
+  std::uint64_t bytes_received;
+  std::array<std::uint32_t, 2> segments;
+  std::uint32_t unsent_bytes;
+  std::uint32_t least_round_trip_us;  ///< The highest value, until it has been measured.
+};
+
 struct TcpLink {
   ino_t inode = 0;
   bool nearly_full = false;
-  tcp_info traffic{};
+  TcpTraffic traffic{};
 };
 
 bool ask_for_sockets(const os::Descriptor& kernel, std::uint8_t family, const inet_diag_sockid& ports) {
@@ -39,7 +49,7 @@ bool ask_for_sockets(const os::Descriptor& kernel, std::uint8_t family, const in
              .sdiag_protocol = IPPROTO_TCP,
              .idiag_ext = (1U << (INET_DIAG_SKMEMINFO - 1U)) | (1U << (INET_DIAG_INFO - 1U)),
              // When a cut link comes back, a dead peer's late FIN may arrive while the write stays stuck.
-             .idiag_states = (1U << BPF_TCP_ESTABLISHED) | (1U << BPF_TCP_CLOSE_WAIT),
+             .idiag_states = (1U << TCP_ESTABLISHED) | (1U << TCP_CLOSE_WAIT),
              .id = ports}};
   return send(kernel.get(), &request, sizeof request, 0) > 0;
 }
@@ -114,15 +124,18 @@ bool has_clogged_link(std::uint16_t member_port) {
 }
 
 std::size_t count_backlogs(std::uint16_t member_port) {
+  constexpr std::uint32_t kFullSegmentBytes = 1448;
   return std::ranges::count_if(links_on(member_port), [](const TcpLink& link) {
-    return link.traffic.tcpi_notsent_bytes > link.traffic.tcpi_snd_mss;
+    return link.traffic.unsent_bytes > kFullSegmentBytes;
   });
 }
 
 Duration longest_round_trip(std::uint16_t far_port) {
   std::uint32_t longest = 0;
-  for (const TcpLink& link : links_on(0, far_port))
-    longest = std::max(longest, std::min(link.traffic.tcpi_min_rtt, link.traffic.tcpi_rtt));
+  for (const TcpLink& link : links_on(0, far_port)) {
+    if (link.traffic.least_round_trip_us != UINT32_MAX)
+      longest = std::max(longest, link.traffic.least_round_trip_us);
+  }
   return std::chrono::microseconds(longest);
 }
 
@@ -145,7 +158,7 @@ void drop_backlogs_at_end(pid_t member, std::uint16_t member_port) {
 void thin_crowd(pid_t member, std::uint16_t member_port) {
   std::vector<TcpLink> links = links_on(member_port);
   if (links.size() <= kMostMemberLinks) return;
-  std::ranges::sort(links, {}, [](const TcpLink& link) { return link.traffic.tcpi_bytes_acked; });
+  std::ranges::sort(links, {}, [](const TcpLink& link) { return link.traffic.bytes_acked; });
   links.resize(links.size() - kMostMemberLinks);
   std::set<ino_t> unwanted;
   for (const TcpLink& link : links) unwanted.insert(link.inode);
