@@ -10,6 +10,6 @@ which it could not do before the restore.
 
 **Cause.** An unfinished load knows its publisher by name, and so does a source of 0.5.0. `add_forgotten` renames the earlier publisher only in the table of publishers.
 
-**Fix.** None yet.
+**Fix.** A restore finds each owner's id in the backup's own table, and gives each load that publisher's present name. That costs nothing.
 
-**Test.** `test_a_restore_gives_no_load_to_a_namesake_of_its_publisher`, expected to fail.
+**Test.** `test_a_restore_gives_no_load_to_a_namesake_of_its_publisher`.

@@ -258,7 +258,6 @@ def test_a_repeated_restore_leaves_a_way_back_on_every_server(make_feed, tmp_pat
         assert "--accept-loss-after" in found
 
 
-@known_fault("a restore renames a forgotten publisher, but not in its unfinished loads")
 def test_a_restore_gives_no_load_to_a_namesake_of_its_publisher(make_feed, tmp_path):
     feed = make_feed("--publisher", "fx")
     server = feed.servers[0]

@@ -35,6 +35,17 @@ std::string doubt_of_login(const settings::ServerConfig& server, Past past, std:
                              : "give --publishers '' and add them again afterwards");
 }
 
+/// An unfinished load knows its publisher by name, as does a source of 0.5.0. Another may have that name by
+/// now.
+void follow_renames(loads::LoadState& loads, const publishers::PublisherTable& then,
+                    const publishers::PublisherTable& now) {
+  loads.sources.identify_owners([&](std::string_view name) { return then.find(name); });
+  for (loads::UnfinishedLoad& load : loads.unfinished) {
+    if (const auto id = then.find(load.publisher); id && now.rows.contains(*id))
+      load.publisher = now.rows.at(*id).name;
+  }
+}
+
 }  // namespace
 
 std::uint32_t current_key_serial(const Memory& state, std::span<const Memory> memories,
@@ -49,6 +60,7 @@ SettledState settle_authority(const settings::ServerConfig& server, checkpoint::
   std::ranges::sort(memories, {},
                     [](const Memory& each) { return std::tuple(each.is_live, each.lineage, each.version); });
   Memory restored = memory_of(state);
+  const publishers::PublisherTable earlier_publishers = restored.state.controls.publishers;
   for (Memory& memory : memories) {
     if (past != Past::kOfAnotherFeed && !memory.began_with(restored)) memory.is_live = false;
     (past == Past::kRebuilt ? keep_refusals : keep_revocations)(memory, restored);
@@ -75,6 +87,7 @@ SettledState settle_authority(const settings::ServerConfig& server, checkpoint::
   if (!doubt.empty()) throw InputError(doubt);
   if (past == Past::kMayBeLost || past == Past::kWhole)
     lines += lines_about(settle_credentials(server, restored.state.controls.publishers, word.publishers));
+  follow_renames(state.loads, earlier_publishers, restored.state.controls.publishers);
   // Receipts from the old history must not answer retries in the new one.
   restored.state.retries = {};
   restored.state.silence.doubt_all(restored.state.controls.publishers);
