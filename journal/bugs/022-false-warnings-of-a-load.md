@@ -6,6 +6,6 @@
 folded into 64 bits. Another source's key that sorts inside the range is marked too, until the load ends.
 
 **Why it stays.** No mark of a bounded size can be exact, since a load may change any subset of 2 million keys. Longer ends would spare only
-keys just outside the range, and terminals of 0.3.0 reject a version whose ends are longer than 8 bytes. That was not tried.
+keys just outside the range, and terminals up to 0.5.0 reject a version whose ends are longer than 8 bytes. That was not tried.
 
 **Test.** `test_an_unfinished_load_marks_no_key_that_it_leaves_alone` is a strict expected failure.

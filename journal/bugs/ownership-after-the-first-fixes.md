@@ -24,4 +24,4 @@ had only two acts: to leave a key unmarked, or to mark it and later delete it.
 until `source purge`. After a rebuild, the first roll marks programs' keys, until they clear the mark.
 
 **What is left.** A file that wrongly lacks a key is byte for byte one that delists it. So the key goes after a whole grace with no write, or at once with `grace_days = 0`.
-A user's date that the `create` of 0.5.0 read is stored exactly as a mark is. An export without `dropped_on` passes for a provider's file.
+A user's date that the `create` of 0.5.0 read is stored exactly as a mark is. An export whose last two columns were cut off passes for a provider's file.

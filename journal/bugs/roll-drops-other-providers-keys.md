@@ -12,7 +12,7 @@
 **Cost.** A series with prefixes is adopted key by key, which takes several batches on a large market.
 `kestrel load` needs servers of this release.
 
-**What is left.** A checkpoint that 0.5.0 wrote has no prefixes. An export without the column `dropped_on` passes for a provider's file. A file that wrongly lacks a key
+**What is left.** A checkpoint that 0.5.0 wrote has no prefixes. An export without its columns `dropped_on` and `present` passes for a provider's file. A file that wrongly lacks a key
 for its whole grace is byte for byte one that delists it, so no program can tell them apart.
 
 These fixes had [faults of their own](ownership-after-the-first-fixes.md).

@@ -45,8 +45,13 @@ def test_the_unmarked_keys_of_an_export_stay_and_a_deleted_one_needs_room_for_it
     assert list(feed.redis().scan_iter()) == ["EQ:A", "FX:A"]
 
 
-def test_a_key_that_is_delisted_just_after_an_export_is_marked(make_feed, tmp_path):
-    feed = make_feed(schema=PRINTED, records="symbol,note,dropped_on\nEQ:A,x,\nEQ:B,x,\n")
+@pytest.mark.parametrize(
+    "export",
+    ["symbol,note,dropped_on\nEQ:A,x,\nEQ:B,x,\n", "key,note,present\nEQ:A,x,1\nEQ:B,x,1\n"],
+    ids=["all fields", "some"],
+)
+def test_a_key_that_is_delisted_just_after_an_export_is_marked(make_feed, tmp_path, export):
+    feed = make_feed(schema=PRINTED, records=export)
     roll(feed, tmp_path)
     assert feed.redis().hget("EQ:B", "dropped_on")
 

@@ -14,6 +14,7 @@
 #include "tools/cli/progress_bar.h"
 #include "tools/drafting/draft_schema.h"
 #include "tools/importer/choose_groups.h"
+#include "tools/importer/exports.h"
 #include "tools/importer/row_lots.h"
 #include "tools/importer/saved_options.h"
 #include "tools/importer/source_options.h"
@@ -83,7 +84,7 @@ void Market::check_mark(bool is_rebuild) const {
   const FieldIndex mark = drop_mark_of(schema).value();
   for (std::size_t index = 0; is_export && index < records.size(); ++index) {
     const Row row = records.row(index);
-    const auto* number = std::get_if<std::int64_t>(&row.at(mark));
+    const auto* number = mark < row.size() ? std::get_if<std::int64_t>(&row[mark]) : nullptr;
     if (number == nullptr || (keeps_marks && day_of_mark(*number))) continue;
     throw InputError(fmt::format(
         "{}: {} has {} there{}", rule, in_quotes(records.key(index)), *number,
@@ -147,6 +148,7 @@ Market MarketFlags::read(const broadcast::AirSettings& air) const {
     print_notes(read.notes);
     if (market.source->name.empty()) market.source->name = importer::kFirstSource;
     market.is_export =
+        importer::is_source_of_export(*market.source) ||
         std::ranges::count(market.source->columns, kDropMarkName, &importer::SourceColumn::field) > 0;
     if (market.is_export)
       print_notes(

@@ -15,7 +15,7 @@ struct Market {
   Schema schema;  ///< With its groups chosen, and the options for its files.
   importer::RecordSet records;
   std::optional<importer::Source> source;  ///< That of the file, if there is one.
-  bool is_export = false;                  ///< The file has the column of marks, which only a feed writes.
+  bool is_export = false;                  ///< The file has a column that only a feed writes.
   bool names_mark_itself = false;          ///< The schema's file has that field, but no feed printed it.
   bool keeps_marks = false;  ///< The operator says that the dates in that column are a feed's marks.
 

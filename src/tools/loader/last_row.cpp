@@ -81,8 +81,8 @@ bool LastRow::is_trailer() const {
     if (live_ && (*live_)[at] == given) continue;
     gaps += !has_value(given) && column.filled == others ? 1 : 0;
     counts = counts || counts_records(format_value(schema_.fields[file_.fields[at]], given), others);
-    renames = renames ||
-              (live_ && std::holds_alternative<std::string>((*live_)[at]) && 10 * column.changed < others);
+    renames = renames || (live_ && has_value(given) && std::holds_alternative<std::string>((*live_)[at]) &&
+                          10 * column.changed < others);
     labels = labels || (is_written_as_label(given) && column.labels == 0);
     if (const auto* number = std::get_if<std::int64_t>(&given); number != nullptr && column.varies) {
       const auto is_near = [&](double other) { return std::abs(static_cast<double>(*number) - other) < 1; };

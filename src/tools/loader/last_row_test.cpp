@@ -38,8 +38,8 @@ TEST_F(FilesEnd, ATrailerNeitherOverwritesARecordNorBecomesOne) {
 }
 
 TEST_F(FilesEnd, ARecordMayBeRenamedOrNewOrHaveNoPrice) {
-  for (const std::string row :
-       {"END,Endeavour,901,700", "T,Tau plc,800,20", "T,Tau,,", "NEW,New plc,,", "NEW,Fund: Growth,5,7"})
+  for (const std::string row : {"END,Endeavour,901,700", "T,Tau plc,800,20", "T,Tau,,", "T,,800,6231",
+                                "NEW,New plc,,", "NEW,Fund: Growth,5,7"})
     EXPECT_EQ(ending_with(row + "\n"), std::nullopt) << row;
 }
 

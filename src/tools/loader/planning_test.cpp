@@ -140,6 +140,16 @@ TEST(Magnitudes, RefuseAColumnInAnotherUnitButNoMarketsMove) {
   EXPECT_EQ(feed.load(closes_times(30), "", {.trusted = true}).changed.count, 20);
 }
 
+TEST(Magnitudes, RefuseATenfoldColumnThatIsNoPrice) {
+  Schema schema = with_drop_mark(TestFeed::old_schema());
+  schema.valuation = R"({"price": "bid"})";
+  TestFeed feed(schema);
+  feed.declare(closes_source("main"));
+  feed.roll(closes_times(1));
+  EXPECT_EQ(objection_to([&] { feed.roll(closes_times(10)); }), Objection::kOtherUnit);
+  EXPECT_EQ(feed.roll(closes_times(3)).changed.count, 20);
+}
+
 TEST(Magnitudes, LimitNumbersThatASpreadsheetHasRoundedAreLoaded) {
   TestFeed feed;
   feed.declare(closes_source("main"));
