@@ -283,6 +283,22 @@ TEST(RowChoices, ThatOnASubtitleHoldsUnderNoOtherTitle) {
   EXPECT_EQ(desk.confirm("Symbol,Qty / Pitkät / AAA,10 / Rahastot / KO,1"), "'line 4' is still open");
 }
 
+TEST(RowChoices, ALastTitleIsAskedAboutOnceItHasRows) {
+  Desk desk;
+  const std::string text = "Symbol,Qty / AAA,10 / Leerverkäufe";
+  ASSERT_EQ(desk.confirm(text), "100 USD");
+  EXPECT_EQ(desk.confirm(text + " / BBB,1"), "'line 3' is still open");
+}
+
+TEST(RowChoices, ThatOnASubtitleHoldsUnderNoOtherTitleWithASum) {
+  Desk desk;
+  const std::string rows = ",,20 / Funds / BBB,1,20";
+  ASSERT_EQ(
+      desk.confirm("Symbol,Qty,Value / Short" + rows, {{"line 2", "minus below"}, {"line 3", "minus below"}}),
+      "-20 USD");
+  EXPECT_EQ(desk.confirm("Symbol,Qty,Value / Long" + rows, {{"line 2", "skip"}}), "'line 3' is still open");
+}
+
 TEST(RowChoices, ASubtitleOfLongsEndsNoLaterShorts) {
   Desk desk;
   const std::string text = "Symbol,Qty / Long / AAA,10 / Funds / CCC,1 / Short / BBB,1";

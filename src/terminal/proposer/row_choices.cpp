@@ -43,10 +43,7 @@ bool looks_like_cash(const Draft& draft, std::size_t index) {
 /// Whether a line with no quantity may have lost it, or its amount.
 bool hides_holding(Draft& draft, std::size_t index) {
   const RowReading& use = draft.reading->rows[index];
-  const auto has_error = [&](Role role) {
-    return is_error(draft.sheet.rows[index].cell(draft.table_of(use).find(role)));
-  };
-  return has_error(Role::kQuantity) || has_error(Role::kValue) || has_error(Role::kConvertedValue) ||
+  return has_lost_figure(draft.sheet.rows[index], draft.table_of(use)) ||
          (use.value.value_or(0) != 0 && use.price && is_listed(draft, index));
 }
 

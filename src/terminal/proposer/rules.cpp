@@ -163,6 +163,11 @@ std::map<std::string, Guess> guess_values(const Column& column, const std::vecto
   return guesses;
 }
 
+bool has_lost_figure(const Row& row, const Table& table) {
+  return std::ranges::any_of(std::array{Role::kQuantity, Role::kValue, Role::kConvertedValue},
+                             [&](Role role) { return is_error(row.cell(table.find(role))); });
+}
+
 bool heads_shorts(std::string_view title) { return kSellWords.in(title) && words_of(title).size() < 3; }
 
 std::optional<Guess> guess_line(const UnruledRow& line) {
@@ -174,6 +179,8 @@ std::optional<Guess> guess_line(const UnruledRow& line) {
   if (!line.use.line_key.ends_with(kNumber)) {
     if (line.use.value.value_or(0) != 0)
       return open_guess(Effect::kUnclear, "it has a value with a unit that is not known");
+    if (has_lost_figure(line.row, line.table) && kCashWords.in(text))
+      return open_guess(Effect::kUnclear, "its amount is an error");
     if (kTradeWords.are(text)) return open_guess(Effect::kSkipBelow, "are the rows below it held?");
     if (!line.is_above_holdings && (text.size() > kLongestLabel || !kWarningWords.in(text)))
       return Guess{{Effect::kSkip}};

@@ -32,6 +32,9 @@ struct UnruledRow {
   bool is_above_holdings = false;
 };
 
+/// Whether a spreadsheet's error stands for its quantity or its value.
+bool has_lost_figure(const valuation::Row& row, const valuation::Table& table);
+
 /// Whether a title says in its own words that the rows below are short.
 bool heads_shorts(std::string_view title);
 

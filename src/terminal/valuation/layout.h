@@ -105,6 +105,9 @@ struct RowIdentity {
 /// Stands before the wording of a line that differs in its date from the first with that wording.
 inline constexpr std::string_view kAnotherDay = "<another day> ";
 
+/// Stands before that of a title with no holding below it, since it may mean more once it has one.
+inline constexpr std::string_view kFooter = "<footer> ";
+
 inline bool is_pattern(std::string_view wording) { return wording.find("<any>") != std::string::npos; }
 
 struct Layout {

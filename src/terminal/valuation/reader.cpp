@@ -205,7 +205,7 @@ class Reader {
     }
   }
 
-  /// What a title means depends on the titles above it, and on which of them have holdings.
+  /// What a title means depends on the lines above it, and on which of them have holdings.
   void identify_titles() {
     std::string outline;
     for (std::size_t index = 0; index < reading_.rows.size(); ++index) {
@@ -213,10 +213,19 @@ class Reader {
       if (use.identity) end_of_holdings_ = index + 1;
       if (use.identity && !outline.ends_with('\n')) outline += '\n';
       use.is_title = !use.identity && !use.place.is_header && !has_number(sheet_.rows[index]);
-      if (!use.is_title) continue;
+      if (use.identity || use.place.is_header || use.line_key == kNumber) continue;
       outline = fingerprint(outline.append(use.line_identity.wording));
+      if (!use.is_title) continue;
       use.line_identity.portfolio = outline;
       use.line_identity.others.clear();
+    }
+    for (std::size_t index = end_of_holdings_; index < reading_.rows.size(); ++index) {
+      RowReading& use = reading_.rows[index];
+      const std::vector<std::string>& cells = sheet_.rows[index].cells;
+      if (!use.is_title || std::ranges::count(cells, "") + 1 < std::ssize(cells)) continue;
+      std::string footer = std::string(kFooter) + use.line_key;
+      if (layout_.lines.contains(footer) || !layout_.lines.contains(use.line_key))
+        use.line_key = std::move(footer);
     }
   }
 
