@@ -47,7 +47,7 @@ TEST(Routes, NobodysConfirmationChangesAnotherUsersTotal) {
     const http::HttpRequest request{.method = "POST",
                                     .path = "/v1/value",
                                     .query = {{"price", "bid"}, {"confirm", code}},
-                                    .body = "Main book\nSymbol,Qty\n" + numbered_key(1) + ",5\n"};
+                                    .body = "Symbol,Qty\n" + numbered_key(1) + ",5\nEnd of book\n"};
     return nlohmann::json::parse(routes.handle(request, caller).body);
   };
   const std::string code = value(1001)["confirm"];
