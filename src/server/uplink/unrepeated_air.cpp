@@ -1,12 +1,17 @@
 #include "server/uplink/unrepeated_air.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace kestrel::uplink {
 namespace {
 
 constexpr Duration kLongestWaitForAnswer = std::chrono::seconds(2);
+constexpr Duration kShortestOutage = std::chrono::milliseconds(300);
+/// The recent share is of about this long, and of no fewer datagrams than this.
+constexpr Duration kRecentSpan = std::chrono::milliseconds(500);
+constexpr double kFewestRecent = 64;
 
 }  // namespace
 
@@ -23,15 +28,24 @@ std::vector<Bytes> UnrepeatedAir::answered(const wire::RelayAnswer& answer) {
 
   std::list<Sent> stretch;
   stretch.splice(stretch.end(), sent_, sent_.begin(), std::next(last));
-  std::uint64_t bytes = 0;
-  for (const Sent& each : stretch) bytes += each.size;
+  if (is_lost(stretch, answer.repeated - std::exchange(repeated_before_, answer.repeated))) return {};
   std::vector<Bytes> repeated;
-  if (2 * (answer.repeated - std::exchange(repeated_before_, answer.repeated)) >= bytes) {
-    for (const Sent& each : stretch) {
-      if (!each.datagram->empty()) repeated.push_back(std::exchange(*each.datagram, {}));
-    }
+  for (const Sent& each : stretch) {
+    if (!each.datagram->empty()) repeated.push_back(std::exchange(*each.datagram, {}));
   }
   return repeated;
+}
+
+/// The monitors would blame this server's uplink for any ordinary loss or reordering that they were shown.
+bool UnrepeatedAir::is_lost(const std::list<Sent>& stretch, std::uint64_t repeated) {
+  double surplus = 2 * static_cast<double>(repeated);
+  for (const Sent& each : stretch) surplus -= static_cast<double>(each.size);
+  const Duration since = stretch.back().time - std::exchange(judged_until_, stretch.back().time);
+  const double aging =
+      std::min(seconds(since) / seconds(kRecentSpan), static_cast<double>(stretch.size()) / kFewestRecent);
+  recent_surplus_ = recent_surplus_ * std::exp(-aging) + surplus;
+  return surplus < 0 &&
+         (recent_surplus_ < 0 || stretch.back().time - stretch.front().time >= kShortestOutage);
 }
 
 bool UnrepeatedAir::awaits_answer(Instant now) const {

@@ -14,7 +14,8 @@ class UnrepeatedAir {
   using Datagram = std::shared_ptr<Bytes>;
 
   void sent(Datagram datagram, Instant now);
-  /// Gives what the answer vouches for. A stretch of which under half was repeated is dropped.
+  /// Gives what the answer vouches for. It drops an outage, and whatever is lost while under half gets
+  /// through.
   std::vector<Bytes> answered(const wire::RelayAnswer& answer);
 
   [[nodiscard]] bool awaits_answer(Instant now) const;
@@ -27,8 +28,12 @@ class UnrepeatedAir {
     Datagram datagram;
   };
 
+  bool is_lost(const std::list<Sent>& stretch, std::uint64_t repeated);
+
   std::list<Sent> sent_;
   std::uint64_t repeated_before_ = 0;
+  double recent_surplus_ = 0;  ///< Of the bytes that were repeated over those that were not.
+  Instant judged_until_;
 };
 
 }  // namespace kestrel::uplink

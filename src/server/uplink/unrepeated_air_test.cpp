@@ -54,5 +54,16 @@ TEST_F(AirForARelay, IsGivenOutOnceThoughTwoRepeatIt) {
   EXPECT_TRUE(air.answered(answer(1, 1)).empty());
 }
 
+TEST_F(AirForARelay, IsVouchedForThroughOrdinaryLossButNotThroughAnOutage) {
+  send({1, 2, 3, 4, 5, 6, 7, 8});
+  air.answered(answer(8, 8));
+  send({9, 10, 11});
+  EXPECT_EQ(air.answered(answer(9, 11)).size(), 3);
+  send({12, 13});
+  now += std::chrono::milliseconds(400);
+  send({14});
+  EXPECT_TRUE(air.answered(answer(10, 14)).empty());
+}
+
 }  // namespace
 }  // namespace kestrel::uplink
