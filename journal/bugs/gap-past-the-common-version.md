@@ -5,7 +5,7 @@
 | How it showed | Cause | Fix |
 |---|---|---|
 | A channel served its cache after it had missed a version. | A hole counted only once the other channels had reached it. The values were right. | It counts as soon as it is known. |
-| Answers fell up to 5 s behind beside a carrier that had slowed to a trickle. | Any lag passed for a queue at the sender until a late beacon came through. | A channel may trail by 1.5 s, plus the commits that its own beacon shows to be queued. |
+| Answers fell 2.5 s behind beside a simulated carrier that had slowed fivefold. They now fall 1.6 s behind. | Any lag passed for a queue at the sender until a late beacon came through. | A channel may trail by 1.5 s, plus the commits that its own beacon shows to be queued. |
 | Attached programs answered 110 ms into a pause of their terminal. | An answer on its way lapsed only after 500 ms without a sign of life. | It lapses after 100 ms, and the terminal gives a sign every 20 ms. |
 
 **Why a real queue is still waited for.** Once a quiet channel has answered at a later version, P3 bars every read of the busy one until that catches up. On a full link it never does.

@@ -1,4 +1,4 @@
-"""Open faults of the clients and connectors, as strict expected failures. Each has a file in journal/bugs."""
+"""Faults that the clients and connectors have had. Each has a file in journal/bugs."""
 
 import contextlib
 import fcntl
@@ -16,11 +16,6 @@ import kestrel
 import publisher_rig
 from harness import BUILD, DEADLINE_S, KESTREL, SCHEMA, wait_until
 from terminal_daemon import Daemon
-
-
-def known_fault(reason):
-    """Only `pytest.fail` counts as the fault, so a test whose setting up breaks does not pass."""
-    return pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=reason)
 
 
 def address(feed):

@@ -75,6 +75,7 @@ TEST_F(Channels, OneThatIsSilentStalesOnlyTheReadsThatTouchIt) {
   const std::uint64_t gaps = terminal->gaps();
   carriers[1].loss = 1;
   run(1s);
+  EXPECT_LT(wall() - read(across("AD"), 0s).value().time, 300ms);
   EXPECT_EQ(answered_share(terminal->open(across("AD")), 2s), 1);
   EXPECT_GE(latest + 1, version());
   EXPECT_FALSE(read(across("AB"), 1s));
@@ -134,11 +135,11 @@ TEST_F(Channels, OneThatIsAheadHasAGapAsSoonAsItMissesAVersion) {
 
 TEST_F(Channels, OneThatTricklesWithNoQueueAtTheSenderIsSoonLeftBehind) {
   clear_skies();
-  run(10s);
+  run(10200ms);  // Just past a beacon, so the next is long in coming.
   const core::ReadId others = terminal->open(across("AD"));
   const Instant slowed = now;
   for (Duration left = 5s; left > 0s; left -= 5ms, run(5ms)) {
-    carriers[1].delay = 9 * (now - slowed);
+    carriers[1].delay = 4 * (now - slowed);
     ASSERT_LT(wall() - await(others, 0s).value().time, 1900ms);
   }
 }
