@@ -1,4 +1,4 @@
-# Seats' keys take longer than the manual says (open)
+# Seats' keys take longer than the manual says
 
 **Found by** a model tester, in 0.5.0.
 
@@ -8,6 +8,7 @@ among 240 sets of channels took up to 35 s, four cut-offs in a row up to 46 s, a
 **Cause.** The recent grants drop a whole earlier change that no longer fits, and carry the secrets of every set. Coming keys divide the air
 that is owed. The slowest carrier's rate is applied to all.
 
-**Fix.** None has been tried.
+**Fix.** A grant stays among the recent ones until the next key, and they get more air meanwhile. A key is owed air by the true size of its carousel,
+and each carrier sends keys at its own rate. A cut-off still waits for the slowest carrier, whose seats need the key too.
 
-**Test.** There is none yet.
+**Test.** `Seats.OfOneGrantAreNotPushedOutByTheNext`, `Seats.ThatAreCutOffInARowAfterThousandsEachGoWithinThirty` and `Seats.OfAFastCarrierDoNotWaitForASlowOne`.

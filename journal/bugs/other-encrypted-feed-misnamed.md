@@ -1,4 +1,4 @@
-# Another feed's encrypted air is called `not_entitled` (open)
+# Another feed's encrypted air is called `not_entitled`
 
 **Found by** a model tester, in 0.5.0.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `SeatWatch::open` takes any enciphered packet for its own feed's.
 
-**Fix.** None has been tried.
+**Fix.** The cause is `other_feed` if the last three seals of keys were another feed's.
 
-**Test.** There is none yet.
+**Test.** `test_another_feeds_encrypted_air_is_named_as_such`.

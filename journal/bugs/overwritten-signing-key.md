@@ -10,14 +10,11 @@ asked for a key that no longer existed.
 **Fix.** A server that refuses such a key writes its last good one to `data/kept-signing.key`, and starts with that unless the installed one is later. The feed stays unhealthy, and the file goes
 once a good key is installed.
 
-**What is left.** A key that is overwritten with no SIGHUP before the server ends is gone. The log now names the command that makes a good one. Serials taken from the clock would mend that, but would change every serial that
-operators see and give. To keep the key always would put a secret in every copy of a data folder. `test_a_key_that_is_overwritten_in_a_stop_is_not_lost` is the expected failure.
-
 **Cost.** Until a good key is installed, the data folder holds a secret, readable by its owner alone.
 
 **Test.** `test_a_key_that_a_refused_one_has_overwritten_outlasts_a_crash`, which failed without the fix.
 
-## On a server that had yet to catch up
+## On a server that was stopped, or had yet to catch up
 
 **Found by** a model tester, on real servers.
 
@@ -29,9 +26,11 @@ operators see and give. To keep the key always would put a secret in every copy 
 The server refused the right key and kept the mistaken one, which outlasted a restart. With two such servers the feed moved to that key and barred the third, in one run of two.
 
 That was worse, so the rule is undone. The two cases look alike to a server with no state: it runs with one serial, and is given a lower one. Only the other servers know which is the mistake.
-To keep both keys and choose after catching up would mend both, but the key is chosen at the start, and that change was not tried.
 
-**What is left.** This bug is open. The other servers still have the good key, which can be copied back.
+**Fix.** A server copies each current key but the first to `signing.key.spare`. Once it knows that its own is retired and the spare is current, it takes that,
+and keeps it as above. The feed stays unhealthy until the file is mended.
 
-**Tests.** `test_a_server_that_has_yet_to_catch_up_refuses_a_key_below_its_own` is the expected failure.
-`test_the_right_key_replaces_a_later_one_that_a_waiting_server_was_started_with` failed with the rule.
+**Cost.** The bundle holds the secret twice. One that is read-only gets no spare.
+
+**Tests.** `test_a_server_that_has_yet_to_catch_up_does_not_lose_its_key_to_a_retired_one` and `test_a_key_that_is_overwritten_in_a_stop_is_not_lost`.
+`test_the_right_key_replaces_a_later_one_that_a_waiting_server_was_started_with` failed with the rule that was undone.

@@ -12,6 +12,6 @@ All three servers exited with 1, in 5 of 5 runs. With a good file they went on.
 popularity file afresh. `LatentFaults` notes a bad key file and not this one. By the code, `recover`, `survive` and `reunite` restart servers in the
 same way.
 
-**Fix.** None has been tried yet.
+**Fix.** A server starts again with the popular keys that it had, and does not read the file.
 
-**Test.** `test_a_restore_keeps_a_server_whose_popularity_file_was_refused` is a strict expected failure.
+**Test.** `test_a_restore_keeps_a_server_whose_popularity_file_was_refused`.

@@ -10,6 +10,6 @@ each channel.
 
 **Cause**, from reading the code. `Server::reload` (src/server/node/server.cpp) does not call `check_room_for_channels`.
 
-**Fix.** None has been tried yet.
+**Fix.** It calls that check now.
 
-**Test.** `test_sighup_refuses_a_rate_that_is_too_low_for_the_channels` is a strict expected failure.
+**Test.** `test_sighup_refuses_a_rate_that_is_too_low_for_the_channels`.

@@ -319,8 +319,7 @@ def test_the_right_key_replaces_a_later_one_that_a_waiting_server_was_started_wi
     assert [server.status()["air"]["key_serial"] for server in feed.servers] == [1, 1, 1]
 
 
-@known_fault("It cannot tell which of two keys is the mistake")
-def test_a_server_that_has_yet_to_catch_up_refuses_a_key_below_its_own(make_feed, tmp_path):
+def test_a_server_that_has_yet_to_catch_up_does_not_lose_its_key_to_a_retired_one(make_feed, tmp_path):
     feed = make_feed(servers=3)
     emptied, stale = feed.servers[2], shutil.copy(
         feed.servers[2].bundle / "signing.key", tmp_path / "old.key"
@@ -329,6 +328,7 @@ def test_a_server_that_has_yet_to_catch_up_refuses_a_key_below_its_own(make_feed
     for server in feed.servers:
         install(key, server)
     wait_until(lambda: all(s.status()["air"]["key_serial"] == 2 for s in feed.servers), "the new key")
+    wait_until((emptied.bundle / "signing.key.spare").exists, "the spare key")
     feed.kill()
     shutil.rmtree(emptied.data)
     emptied.log.write_text("")
@@ -336,23 +336,29 @@ def test_a_server_that_has_yet_to_catch_up_refuses_a_key_below_its_own(make_feed
     wait_until(emptied.status, "its start")
     install(stale, emptied)
     wait_until(lambda: re.search("reread|keeping the old", emptied.log.read_text()), "the reload")
-    if "keeping the old settings" not in emptied.log.read_text():
-        pytest.fail("it took the retired key")
     emptied.kill()
     for server in feed.servers:
         server.start()
-    assert goes_on_air(emptied)
+    await_spare_key(emptied, 2)
 
 
-@known_fault("The good key is gone before a server can keep it")
 def test_a_key_that_is_overwritten_in_a_stop_is_not_lost(make_feed, tmp_path):
     feed, stale = feed_with_an_outdated_key(make_feed, tmp_path, rotations=2)
     server = feed.servers[0]
+    wait_until(lambda: any("serial = 3" in each.read_text() for each in server.bundle.glob("*.spare")))
     server.stop()
     install(stale, server)
     server.start()
-    if not goes_on_air(server):
-        pytest.fail("it has only a retired key")
+    await_spare_key(server, 3)
+
+
+def await_spare_key(server, serial):
+    def has_it():
+        status = server.status()
+        return status.get("on_air") and status["ready"] and status["air"]["key_serial"] == serial
+
+    wait_until(has_it, "the spare key")
+    assert "signing key in its file" in kestrel("status", server.config, check=False).stdout
 
 
 def test_a_restore_on_offline_bundles_establishes_the_current_key(make_feed, tmp_path):

@@ -3,6 +3,7 @@
 import contextlib
 import hashlib
 import json
+import re
 import shutil
 import signal
 import subprocess
@@ -181,3 +182,11 @@ def test_the_commands_can_fetch_half_a_million_seats(make_feed, tmp_path):
     (tmp_path / "seats.csv").write_text("seat,channels,last_day\n" + lines)
     feed.restore(tmp_path / "backup", "--seats", tmp_path / "seats.csv")
     assert seats(feed.start(), "list").stdout.count("entitled") == 500_000
+
+
+def test_another_feeds_encrypted_air_is_named_as_such(make_feed, tmp_path):
+    own, other = make_feed(start=False), make_feed("--encrypted")
+    lines = [re.search(r"(?m)^address = .*", feed.terminal_config.read_text())[0] for feed in (own, other)]
+    own.terminal_config.write_text(own.terminal_config.read_text().replace(*lines))
+    with Daemon(own, tmp_path / "state") as daemon:
+        await_reading(daemon, "other_feed")

@@ -131,7 +131,6 @@ def test_a_restore_on_an_empty_disk_counts_the_added_servers(make_feed, tmp_path
     assert "s4 gives up" in command(emptied, "restore", tmp_path / "backup", "--dry-run").stdout
 
 
-@known_fault("a restore has each server read its popularity file afresh")
 def test_a_restore_keeps_a_server_whose_popularity_file_was_refused(make_feed, tmp_path):
     (weights := tmp_path / "weights.csv").write_text("key,weight\nK0001,5\n")
     (server,) = make_feed("--popularity", weights).servers
@@ -145,7 +144,6 @@ def test_a_restore_keeps_a_server_whose_popularity_file_was_refused(make_feed, t
         pytest.fail("the server has ended")
 
 
-@known_fault("only `create` and `add-channel` compare the rate with the channels")
 def test_sighup_refuses_a_rate_that_is_too_low_for_the_channels(make_feed):
     (server,) = make_feed(*(f"--channel={name}={name}:" for name in "abc")).servers
     edit(server, "rate_bits_per_s = 2000000\n", "rate_bits_per_s = 64000\n")

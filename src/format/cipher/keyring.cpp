@@ -80,9 +80,11 @@ std::optional<ByteView> Keyring::open(ByteView datagram) {
 
 void Keyring::take_seal(ByteView datagram) {
   const std::optional<wire::AirPacket> packet = wire::peek_packet(datagram);
-  if (!keys_ || !packet) return;
+  if (!packet) return;
   const std::optional<wire::Seal> seal = wire::read_seal(feed_, *packet);
   if (!seal) return;
+  foreign_seals_ = seal->feed_tag == wire::feed_tag(feed_) ? 0 : foreign_seals_ + 1;
+  if (!keys_ || foreign_seals_ > 0) return;
   std::optional<KeyFrame> frame = read_key_frame(seal->payload);
   if (!frame) return;
   const LearntSecrets lesson = lesson_of(std::move(*frame), seal->label.rank(), *keys_, learnt_);

@@ -19,6 +19,7 @@ class Keyring {
   /// Takes any datagram, and gives it in the clear until the next call. Gives nothing for a seal of keys, or
   /// for a packet whose key it lacks.
   std::optional<ByteView> open(ByteView datagram);
+  void pass_time(Instant now) { checker_.pass_time(now); }
   void retire_keys_below(std::uint32_t serial) { checker_.retire_keys_below(serial); }
 
   [[nodiscard]] std::optional<Seat> seat() const {
@@ -27,6 +28,8 @@ class Keyring {
   /// The channels that the seat has, as far as it has heard.
   [[nodiscard]] ChannelSet package() const { return learnt_.package; }
   [[nodiscard]] bool has_had_key() const { return !learnt_.keys.empty(); }
+  /// Whether the last few seals of keys were all another feed's.
+  [[nodiscard]] bool hears_other_feed() const { return foreign_seals_ >= 3; }
 
   /// All that it has learnt, if that has changed since the last call.
   std::optional<Bytes> take_news();
@@ -40,6 +43,7 @@ class Keyring {
   wire::SealChecker checker_;
   std::optional<SeatKeys> keys_;
   LearntSecrets learnt_;
+  std::uint64_t foreign_seals_ = 0;
   bool has_news_ = false;
   PacketCipher cipher_;
 };

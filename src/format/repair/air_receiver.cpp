@@ -60,6 +60,7 @@ void AirReceiver::receive(ByteView datagram, Instant arrival, const OnBlock& on_
     return;
   const std::optional<wire::AirPacket> packet = read(datagram);
   if (!packet) return;
+  checker_.pass_time(arrival);
   const Flow flow = packet->id.flow;
   if (wire::traffic_of(flow) == wire::Traffic::kBulk) {
     flush_before_new_key(*packet, on_block, on_row);
@@ -112,8 +113,11 @@ void AirReceiver::take(const wire::AirPacket& packet, Instant arrival, const OnB
   while (const std::optional<SealFlow::Solved> solved = flow.take_solved()) {
     const wire::AirPacket seal{solved->id, solved->body, channel_};
     flush_before_new_key(seal, on_block, on_row);
-    if (!take_seal(flow, seal, arrival, on_block)) return flow.forget_sums();
-    ++counters_.blocks_repaired;
+    if (take_seal(flow, seal, arrival, on_block)) {
+      ++counters_.blocks_repaired;
+    } else {
+      flow.doubt_sums();
+    }
   }
 }
 

@@ -16,6 +16,7 @@ using SealLength = std::uint16_t;
 constexpr std::size_t kSealWindowBytes = sizeof(std::uint32_t) + 1;
 static_assert(kSealWindowBytes + sizeof(SealLength) == wire::kSealSumBytes);
 constexpr std::size_t kMostAwaitedBytes = 2 * kMaxFrameBytes;
+constexpr std::size_t kMostKeptSums = 5;
 
 void add_seal(std::uint8_t factor, ByteView body, Bytes& sum) {
   sum.resize(std::max(sum.size(), sizeof(SealLength) + body.size()));
@@ -145,14 +146,23 @@ void SealFlow::add_sum(const wire::AirPacket& packet, Instant arrival) {
   system_.forget_before(first.number - std::min<std::uint64_t>(first.number, 2 * places.size()));
   if (std::exchange(summed_sender_, first.sender) != first.sender ||
       system_.unknowns().size() > 2 * wire::kMostSealsInBlock)
-    system_ = {};
+    forget_sums();
   summed_at_ = arrival;
+  if (sums_.size() == kMostKeptSums) sums_.erase(sums_.begin());
+  sums_.push_back({packet.id, {packet.body.begin(), packet.body.end()}});
+  std::exchange(doubts_, 0) > 0 ? doubt_sums() : enter_sum(sums_.back());
+}
+
+void SealFlow::enter_sum(const Sum& sum) {
+  Reader in(sum.body);
+  const wire::PacketId first{flow_, sum.id.sender, in.fixed<std::uint32_t>()};
+  const auto places = std::views::iota(std::size_t{0}, std::size_t{in.fixed<std::uint8_t>()});
   Bytes rest;
   Writer(rest).raw(in.rest());
   std::vector<LinearSystem::Term> terms;
   for (const std::size_t place : places) {
     const wire::PacketId id = first + place;
-    const std::uint8_t factor = coefficient(packet.id.seed(), id.number);
+    const std::uint8_t factor = coefficient(sum.id.seed(), id.number);
     const Kept* known = find(id);
     known != nullptr ? add_seal(factor, known->body, rest) : terms.push_back({{id.number}, factor});
   }
@@ -170,7 +180,11 @@ void SealFlow::solve(std::span<const LinearSystem::Term> terms, Bytes sum) {
 }
 
 std::optional<SealFlow::Solved> SealFlow::take_solved() {
-  if (solved_.empty()) return std::nullopt;
+  if (solved_.empty()) {
+    if (doubts_ <= sums_.size()) doubts_ = 0;
+    if (doubts_ == 0 && system_.equations() == 0) sums_.clear();
+    return std::nullopt;
+  }
   Solved oldest = std::move(solved_.front());
   solved_.erase(solved_.begin());
   return oldest;
@@ -178,7 +192,20 @@ std::optional<SealFlow::Solved> SealFlow::take_solved() {
 
 void SealFlow::forget_sums() {
   system_ = {};
+  sums_.clear();
+  doubts_ = 0;
+}
+
+void SealFlow::doubt_sums() {
   solved_.clear();
+  while (solved_.empty()) {
+    system_ = {};
+    const std::size_t left_out = doubts_++;
+    if (left_out >= sums_.size()) return;
+    for (std::size_t at = 0; at < sums_.size(); ++at) {
+      if (at != left_out) enter_sum(sums_[at]);
+    }
+  }
 }
 
 void SealFlow::trim() {
@@ -194,7 +221,7 @@ void SealFlow::trim() {
 }
 
 void SealFlow::expire(Instant now) {
-  if (now - summed_at_ > wire::kPacketPatience) system_ = {};
+  if (now - summed_at_ > wire::kPacketPatience) forget_sums();
   if (!kept_.empty() && now - kept_.front().arrival > wire::kPacketPatience)
     keep_only([&](const Kept& kept) { return now - kept.arrival <= wire::kPacketPatience; });
 }
@@ -204,6 +231,8 @@ void SealFlow::shed() {
     return kept.awaited && !(newest_finished_ && newest_finished_->sender == kept.id.sender &&
                              places_after(*newest_finished_, kept.id) > 0);
   });
+  sums_.clear();
+  doubts_ = 0;
   if (kept_.empty()) system_ = {};
 }
 
@@ -214,6 +243,10 @@ void SealFlow::drop_unfinished() {
   system_.forget_before(arriving.number);
 }
 
-std::size_t SealFlow::memory_bytes() const { return kept_bytes_ + system_.memory_bytes(); }
+std::size_t SealFlow::memory_bytes() const {
+  std::size_t bytes = kept_bytes_ + system_.memory_bytes();
+  for (const Sum& sum : sums_) bytes += sum.body.size();
+  return bytes;
+}
 
 }  // namespace kestrel::repair

@@ -31,8 +31,9 @@ class SealFlow {
   void add_sum(const wire::AirPacket& packet, Instant arrival);
   /// The next seal that either of those has settled.
   std::optional<Solved> take_solved();
-  /// Call when one proves false, since any of the sums may have been forged.
-  void forget_sums();
+  /// Call when one proves false, since any of the sums may have been forged. It solves again
+  /// without each of the last few in turn.
+  void doubt_sums();
 
   void expire(Instant now);
   /// Keeps only the seals of unfinished blocks that no later block has passed.
@@ -62,7 +63,13 @@ class SealFlow {
     Instant arrival;
     bool awaited = false;  ///< Its block is unfinished.
   };
+  struct Sum {
+    wire::PacketId id;
+    Bytes body;
+  };
 
+  void forget_sums();
+  void enter_sum(const Sum& sum);
   static Had had(wire::PacketId id, const wire::Seal& seal);
   [[nodiscard]] bool has_had(wire::PacketId id) const;
   [[nodiscard]] Kept* find(wire::PacketId id);
@@ -87,6 +94,9 @@ class SealFlow {
   std::uint8_t summed_sender_ = 0;  ///< Whose seals that system is about.
   Instant summed_at_;
   std::vector<Solved> solved_;
+  std::vector<Sum> sums_;  ///< The last few, while anything is unsolved.
+  std::size_t doubts_ =
+      0;  ///< So many of them have been left out since the last came, or more if all in vain.
 };
 
 }  // namespace kestrel::repair

@@ -2,7 +2,6 @@
 
 #include <random>
 
-#include "expected_failure.h"
 #include "format/repair/air_receiver.h"
 
 namespace kestrel::repair {
@@ -230,10 +229,23 @@ TEST_F(Seals, ThatAllComeGiveTheirBlockWhateverIsForged) {
 }
 
 TEST_F(Seals, AreMendedThoughASumIsForged) {
-  const Air air = with_sums(writer.write(kLabel, noise(3000)), 2);
-  expect_failure("the block is lost", [&] {
-    EXPECT_EQ(hear(Air{air[0], altered(air[3]), air[3], air[4]}).size(), 1) << "the block is lost";
-  });
+  for (const std::size_t forged : {3, 4, 5}) {
+    for (const std::ptrdiff_t place : {1, 2}) {
+      const Air air = with_sums(writer.write(kLabel, noise(3000)), 3);
+      Air heard{air[0], air[3], air[4]};
+      heard.insert(heard.begin() + place, altered(air[forged]));
+      EXPECT_EQ(hear(heard).size(), 1) << forged << ' ' << place;
+    }
+  }
+}
+
+TEST_F(Seals, ThatAreForgedCostABoundedNumberOfChecks) {
+  hear(writer.write(kLabel, {}));
+  const Air air = with_sums(writer.write(kLabel, noise(10)), 1);
+  for (int forged = 0; forged < 10'000; ++forged) hear(Air{altered(air[0]), altered(air[1])});
+  EXPECT_LT(receiver.counters().signatures_checked, wire::SealChecker::kMostFailedChecks * 11 / 10);
+  now += 1ms;
+  EXPECT_EQ(hear(air).size(), 1);
 }
 
 TEST_F(Seals, FromTwoLinesMergePacketByPacket) {

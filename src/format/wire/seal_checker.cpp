@@ -15,9 +15,25 @@ void SealChecker::retire_keys_below(std::uint32_t serial) {
   next_manifest_.reset();
 }
 
+void SealChecker::pass_time(Instant now) {
+  const Instant before = now_.value_or(now);
+  now_ = std::max(now, before);
+  spent_ -= std::min(spent_, *now_ - before);
+}
+
+bool SealChecker::holds(const std::function<bool()>& check) {
+  constexpr Duration kSecond = std::chrono::seconds(1);
+  if (spent_ >= kSecond) return false;
+  if (check()) return true;
+  if (now_) spent_ += kSecond / kMostFailedChecks;
+  return false;
+}
+
 bool SealChecker::is_signed(const PublicKey& key, const Seal& seal) {
-  ++signatures_checked_;
-  return is_signed_by(key, seal.digest, seal.signature);
+  return holds([&] {
+    ++signatures_checked_;
+    return is_signed_by(key, seal.digest, seal.signature);
+  });
 }
 
 void SealChecker::preview(const Seal& seal) {
@@ -35,7 +51,7 @@ SealChecker::Verdict SealChecker::check(const Seal& seal) {
     if (!is_named && !is_signed(key_.value(), seal)) return Verdict::kFalse;
   } else {
     if (!seal.label.with_certificate) return Verdict::kBeforeKey;
-    if (!is_certified_by(root_, feed_, seal.key, seal.key_serial, seal.certificate) ||
+    if (!holds([&] { return is_certified_by(root_, feed_, seal.key, seal.key_serial, seal.certificate); }) ||
         !is_signed(seal.key, seal))
       return Verdict::kFalse;
     retire_keys_below(seal.key_serial);

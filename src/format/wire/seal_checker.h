@@ -1,6 +1,7 @@
 // Decides which seals are the feed's own, by their signatures or by the chain from one that is.
 #pragma once
 
+#include <functional>
 #include <set>
 
 #include "format/wire/seal.h"
@@ -14,6 +15,12 @@ class SealChecker {
   /// Refuses signing keys below `least_key_serial`.
   SealChecker(FeedId feed, const PublicKey& root, std::uint32_t least_key_serial)
       : feed_(feed), root_(root), key_serial_(least_key_serial) {}
+
+  /// False seals get so many checks at once, and so many again in each second. That is about a quarter of a
+  /// core.
+  static constexpr int kMostFailedChecks = 5000;
+  /// Once this has been called, any seal that would need a check beyond those counts as false.
+  void pass_time(Instant now);
 
   /// A true seal under a later key retires the present one.
   Verdict check(const Seal& seal);
@@ -29,6 +36,7 @@ class SealChecker {
 
  private:
   bool is_signed(const PublicKey& key, const Seal& seal);
+  bool holds(const std::function<bool()>& check);
 
   FeedId feed_;
   PublicKey root_;
@@ -37,6 +45,8 @@ class SealChecker {
   std::set<ShortDigest> previewed_;           ///< Those that proved true, and those that they name.
   std::optional<ShortDigest> next_manifest_;  ///< As the last true one named it.
   std::uint64_t signatures_checked_ = 0;
+  std::optional<Instant> now_;
+  Duration spent_{};  ///< Of a second, by the checks that failed.
 };
 
 }  // namespace kestrel::wire

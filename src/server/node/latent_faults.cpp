@@ -38,6 +38,7 @@ LatentFaults::LatentFaults(NodeContext& node, const os::Descriptor& data_folder)
 }
 
 void LatentFaults::look(Instant now, bool has_heard_later_list) {
+  mind_spare_key(now >= next_look_);
   if (now < next_look_) return;
   next_look_ = now + kLookInterval;
   note(kDataFolder, has_left(node_.config.data_folder, data_folder_) ? "has lost its data folder" : "");
@@ -90,6 +91,24 @@ void LatentFaults::judge_key_file(const settings::ServerConfig& config) {
   note_bad_key(key.serial, current);
   keep_good_key();
   throw InputError(config.signing_key_file.string() + " holds neither the key in use nor a later one");
+}
+
+/// A key may be overwritten while the server is stopped, or before it knows which are retired.
+void LatentFaults::mind_spare_key(bool may_take_it) try {
+  const std::uint32_t current = node_.node_status.get().current_key_serial;
+  const wire::SigningKey held = node_.transmitter.offered_key();
+  if (held.serial == current && std::exchange(spare_serial_, current) != current &&
+      settings::read_spare_signing_key(node_.config).serial < current)
+    os::write_file(node_.config.spare_key_file(), as_bytes(settings::signing_key_text(held)),
+                   os::kPrivateFile);
+  if (held.serial >= current || !may_take_it) return;
+  const wire::SigningKey spare = settings::read_spare_signing_key(node_.config);
+  if (spare.serial != current) return;
+  node_.transmitter.reload({spare, node_.transmitter.settings()});
+  note_bad_key(held.serial, current);
+  keep_good_key();
+} catch (const std::system_error& error) {
+  spdlog::warn("cannot keep a spare signing key: {}", error.what());
 }
 
 void LatentFaults::keep_good_key() const {

@@ -28,6 +28,7 @@ class LatentFaults {
   /// Empty once the fault is gone.
   void note(Kind kind, const std::string& fault);
   [[nodiscard]] std::string deafness();
+  void mind_spare_key(bool may_take_it);
   void keep_good_key() const;
   void note_bad_key(std::uint32_t serial, std::uint32_t current);
   void accept_key_file();
@@ -35,6 +36,7 @@ class LatentFaults {
   NodeContext& node_;
   const os::Descriptor& data_folder_;
   Instant next_look_;
+  std::uint32_t spare_serial_ = 1;  ///< No key is retired below the first, so that needs no spare.
   int outdated_looks_ = 0;
   struct Ear {
     std::uint64_t own_blocks = 0;

@@ -156,6 +156,8 @@ std::vector<std::string> Server::reload(const settings::ServerConfig& config) {
   parts_->latent_faults.judge_key_file(config);
   const settings::FixedSettings fixed_settings = settings::fixed_settings_of(config);
   NodeContext& node = parts_->node;
+  if (const std::shared_ptr<const Schema> schema = node.state_machine.schema())
+    settings::check_room_for_channels(config.air.settings, schema->channels);
   node.transmitter.reload(uplink::read_air_setup(config));
   node.access.reload(config);
   const std::scoped_lock lock(parts_->air_mutex);
@@ -167,6 +169,8 @@ void Server::note_plan(const settings::ServerConfig& config) {
   const std::scoped_lock lock(parts_->air_mutex);
   parts_->planned_settings = settings::rolling_settings_of(config);
 }
+
+broadcast::AirSettings Server::air_in_use() const { return parts_->node.transmitter.settings(); }
 
 std::optional<cluster::RestoreOrder> Server::ordered_restore() const {
   return parts_->supervisor.ordered_restore();

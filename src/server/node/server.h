@@ -26,6 +26,8 @@ class Server {
   [[nodiscard]] std::vector<std::string> reload(const settings::ServerConfig& config);
   /// For the status: what its settings file says now.
   void note_plan(const settings::ServerConfig& config);
+  /// With the keys of the popularity file.
+  [[nodiscard]] broadcast::AirSettings air_in_use() const;
   /// The staged checkpoint, once a restore wants this server to start again from it.
   [[nodiscard]] std::optional<cluster::RestoreOrder> ordered_restore() const;
   /// Hands over the air and answers the batches that it has taken, so that it can stop without a gap.

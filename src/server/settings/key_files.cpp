@@ -46,6 +46,12 @@ wire::SigningKey read_best_signing_key(const ServerConfig& server) {
   return installed.serial > kept.serial ? installed : kept;
 }
 
+wire::SigningKey read_spare_signing_key(const ServerConfig& server) try {
+  return read_key(server, server.spare_key_file());
+} catch (const std::runtime_error&) {
+  return {.serial = 0};
+}
+
 std::string signing_key_text(const wire::SigningKey& key) {
   return fmt::format(
       "# The secret key that signs the air. Only the feed's servers may hold it.\n"

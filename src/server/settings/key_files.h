@@ -21,6 +21,8 @@ wire::SigningKey read_signing_key(const ServerConfig& server);
 /// The same, unless the server has kept a key that this one overwrote, and this one is no later or cannot be
 /// used.
 wire::SigningKey read_best_signing_key(const ServerConfig& server);
+/// The last that the server held while it was the feed's current one. Its serial is 0 if there is none.
+wire::SigningKey read_spare_signing_key(const ServerConfig& server);
 std::string signing_key_text(const wire::SigningKey& key);
 
 RootKey read_root_key(const std::filesystem::path& file);

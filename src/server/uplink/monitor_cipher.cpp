@@ -66,6 +66,7 @@ void MonitorCipher::take_seal(ByteView seal_of_keys, Instant arrival) {
   const std::optional<wire::Seal> seal = packet != nullptr ? wire::read_seal(feed_, *packet) : std::nullopt;
   if (!seal || packet->channel > kKeysChannel) return;
   has_heard_seal_ = true;
+  checker_.pass_time(arrival);
   if (seal->feed_tag != wire::feed_tag(feed_)) return;
   const auto is_true = [&, &heard = *seal] {
     return checker_.check(heard) == wire::SealChecker::Verdict::kTrue;

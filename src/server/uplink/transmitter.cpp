@@ -202,6 +202,11 @@ void Transmitter::reload(AirSetup setup) {
   exchange_news(*multiplex_);
 }
 
+broadcast::AirSettings Transmitter::settings() const {
+  const std::scoped_lock lock(key_mutex_);
+  return settings_;
+}
+
 wire::SigningKey Transmitter::offered_key() const {
   const std::scoped_lock lock(key_mutex_);
   return offered_key_;

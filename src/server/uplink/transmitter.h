@@ -75,6 +75,7 @@ class Transmitter {
 
   /// Takes the rate and the other air settings, and offers the signing key for use_offered_key.
   void reload(AirSetup setup);
+  [[nodiscard]] broadcast::AirSettings settings() const;
   [[nodiscard]] wire::SigningKey offered_key() const;
   [[nodiscard]] std::uint32_t offered_key_serial() const { return offered_key().serial; }
   [[nodiscard]] wire::SigningKey key() const;

@@ -11,6 +11,7 @@ SeatWatch::SeatWatch(const CoreSettings& settings, std::uint32_t least_key_seria
 }
 
 std::optional<ByteView> SeatWatch::open(ByteView datagram, Instant arrival) {
+  keyring_.pass_time(arrival);
   const std::optional<ByteView> plain = keyring_.open(datagram);
   if (wire::is_enciphered(datagram)) {
     heard_cipher_ = true;
@@ -31,6 +32,8 @@ std::optional<Pending> SeatWatch::trouble(ChannelIndex channel, Instant now) con
   const std::optional<Instant> locked_out = locked_out_[channel];
   if (!unpaid().has(channel) && (!locked_out || now - *locked_out > std::chrono::seconds(3)))
     return std::nullopt;
+  if (keyring_.hears_other_feed())
+    return Pending{Condition::kOtherFeed, "only another feed, which is encrypted, is on this line"};
   const std::optional<cipher::Seat> seat = keyring_.seat();
   if (!seat) {
     return Pending{

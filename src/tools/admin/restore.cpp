@@ -172,14 +172,15 @@ checkpoint::Checkpoint Restoration::salvage_stopped() {
   Salvage found = replay(config_, log);
   for (const std::string& problem : found.problems) spdlog::warn("{}", problem);
   const cluster::Checkpointed reached{found.state.lineage, found.state.store.version()};
-  for (const std::size_t server : answering_) {
-    if (statuses_[server]->traces.checkpointed > reached ||
-        (server == holder && cluster::Checkpointed{best.branch, best.head} > reached)) {
-      throw InputError(
-          fmt::format("{} holds more than version {}, which is as far as this server's checkpoints lead. "
-                      "Run this on another server",
-                      config_.servers[server].name, reached.version));
-    }
+  const auto checkpointed = [&](std::size_t server) { return statuses_[server]->traces.checkpointed; };
+  const auto others = std::span(answering_).subspan(answering_.size() > 1 ? 1 : 0);
+  const std::size_t furthest = std::ranges::max(others, {}, checkpointed);
+  if (std::max({checkpointed(furthest), checkpointed(answering_.front()),
+                cluster::Checkpointed{best.branch, best.head}}) > reached) {
+    throw InputError(fmt::format(
+        "this site holds more than version {}, which is as far as this server's checkpoints lead. {}",
+        reached.version,
+        answering_.size() > 1 ? "Run this on " + config_.servers[furthest].name : "See `kestrel recover`"));
   }
   return std::move(found.state);
 }

@@ -64,6 +64,8 @@ struct Serve {
         listed = config.list();
       }
       if (!restored) continue;
+      config.popularity_file.reset();
+      malloc_trim(0);  // The new threads would not use what the old ones have freed.
       if (restored->servers.revision > listed.revision) listed = restored->servers;
       admin::keep_later_list(config, listed);
       admin::start_staged_lineage(config, *restored);
@@ -91,6 +93,7 @@ struct Serve {
     admin::prepare_disk(config);
     for (const std::string& failure : settings::sync_bundle(config, file)) spdlog::warn("{}", failure);
     node::Server running(config, admin::answer_recall);
+    config.air.settings = running.air_in_use();
     std::filesystem::file_time_type edited;
     while (!stop.has_come() && !running.is_unwanted()) {
       running.check();
@@ -128,8 +131,7 @@ struct Serve {
         throw std::runtime_error(failures.front());
       for (const std::string& name : running.reload(reread))
         spdlog::warn("{} has changed, but needs a restart", name);
-      in_use.air.settings = reread.air.settings;
-      in_use.popularity_file = reread.popularity_file;
+      in_use.air.settings = running.air_in_use();
       in_use.signing_key_file = reread.signing_key_file;
       spdlog::info("reread the air's settings and the signing key");
     } catch (const std::runtime_error& error) {
