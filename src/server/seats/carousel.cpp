@@ -37,15 +37,15 @@ Carousel Carousel::of_recent_grants(const SeatState& state) {
   Carousel carousel(state, state.keys_before_grant());
   carousel.add_seats(Kind::kSeats,
                      [&](const SeatRow& row) { return pays(row) && recent.contains(row.gained_at); });
-  const std::size_t seats = carousel.size();
-  carousel.add_packages(Kind::kWeeklySecrets, pays);
-  const std::vector weekly(carousel.items_.begin() + static_cast<std::ptrdiff_t>(seats),
-                           carousel.items_.end());
+  Carousel packages(state);
+  packages.add_packages(Kind::kWeeklySecrets, pays);
+  const std::vector<Item>& weekly = packages.items_;
   for (std::size_t key = 0; key < carousel.keys_.size(); ++key) {
     for (const Item& item : weekly)
       carousel.items_.push_back({item.place + cipher::KeyFrame::kUnderWeek, item.detail, Kind::kChannelKeys,
                                  static_cast<std::uint8_t>(key)});
   }
+  carousel.items_.insert(carousel.items_.end(), weekly.begin(), weekly.end());
   if (!state.renewal) return carousel;
   for (const Item& item : weekly) carousel.items_.push_back({item.place, item.detail, item.kind, 1});
   return carousel;

@@ -1,6 +1,7 @@
 #include "server/seats/key_stream.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace kestrel::seats {
 namespace {
@@ -29,7 +30,7 @@ KeyPlan::KeyPlan(const SeatState& state)
       seats_share_(kSeatsShare * (state.renewal && state.coming.empty() ? kRenewalHaste : 1)),
       recent_share_(state.keys_before_grant().empty() ? seats_share_ : kFreshShare) {
   parts.push_back({0, Carousel::of_all_seats(state), seats_share_, kLeastOtherTurn});
-  parts.push_back({1, Carousel::of_recent_grants(state), recent_share_, kLeastOtherTurn});
+  parts.push_back({1, Carousel::of_recent_grants(state), recent_share_, kLeastOtherTurn, state.week.step});
   if (const std::optional<AirKey>& key = state.current)
     parts.push_back({key->name(), Carousel::of_key(state, *key), kCurrentShare, kLeastCurrentTurn});
   calm_parts_ = parts.size();
@@ -70,7 +71,11 @@ std::optional<Bytes> KeyStream::take(const KeyPlan& plan, std::size_t room, doub
   const KeyPlan::Part* chosen = nullptr;
   for (const KeyPlan::Part& part : plan.parts) {
     const auto first = static_cast<std::size_t>(start_ * static_cast<double>(part.carousel.size()));
-    const Place& place = places_.try_emplace(part.name, Place{first}).first->second;
+    Place& place =
+        places_.try_emplace(part.name, Place{.next = first, .edition = part.edition}).first->second;
+    if (std::exchange(place.edition, part.edition) != part.edition &&
+        !std::exchange(place.has_started_over, true))
+      place.next = 0;
     if (now >= place.rests_until && (chosen == nullptr || place.served < places_[chosen->name].served))
       chosen = &part;
   }
@@ -81,7 +86,10 @@ std::optional<Bytes> KeyStream::take(const KeyPlan& plan, std::size_t room, doub
   if (place.next == 0) place.turn_began = now;
   const cipher::KeyFrame frame = chosen->carousel.frame_at(place.next, room);
   place.next += frame.wraps.size();
-  if (place.next >= chosen->carousel.size()) place.rests_until = place.turn_began + chosen->least_turn;
+  if (place.next >= chosen->carousel.size()) {
+    place.rests_until = place.turn_began + chosen->least_turn;
+    place.has_started_over = false;
+  }
 
   Bytes datagram = seal(write_key_frame(frame));
   const auto bytes = static_cast<double>(wire::air_bytes(datagram));

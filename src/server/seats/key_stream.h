@@ -14,6 +14,8 @@ struct KeyPlan {
     Carousel carousel;
     double share = 0;
     Duration least_turn{};  ///< A short carousel then rests, and leaves its share to the others.
+    /// A seat needs its wraps in order. So a change of this starts it over, unless this turn began that way.
+    std::uint32_t edition = 0;
   };
 
   /// What gets most of the air after a restore, when the other carousels are of no use without it.
@@ -60,6 +62,8 @@ class KeyStream {
     double served = 0;  ///< Its bytes over its share. The least goes next.
     Instant turn_began;
     Instant rests_until;
+    std::uint32_t edition = 0;
+    bool has_started_over = false;
   };
 
   double start_;
