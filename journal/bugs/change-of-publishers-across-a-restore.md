@@ -9,6 +9,6 @@ Once `add` had succeeded, that publisher's old credential could write again. Rel
 
 **Cause.** A change offers the whole table under the next revision. A restore changes the table and keeps its revision, so a table that was read before it still fits.
 
-**Fix.** None yet. A change should name the lineage from which it was read.
+**Fix.** A change carries the table from which it was made, and the broadcaster refuses it if that is not its own.
 
-**Test.** `test_a_change_that_began_before_a_restore_revives_nobody_whom_it_removed`, expected to fail.
+**Test.** `test_a_change_that_began_before_a_restore_revives_nobody_whom_it_removed`.

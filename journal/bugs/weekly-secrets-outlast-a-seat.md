@@ -15,7 +15,9 @@ the common secret in 20 s, and also begins a renewal: fresh weeks, which air to 
 terminals in any fade of 5 s. So a step now needs no notice, and seats find it from the packet. It also asked that no cut-off wait for a
 renewal, and that only signed frames cause long hashing.
 
-**What failed on the way.** The key that follows a grant held the next cut-off up by 7 s. It now gives way.
+**What failed on the way.** The key that follows a grant held the next cut-off up by 7 s. It now gives way. A model tester found that
+packages' secrets, drawn anew at each step, sent waiting seats back a turn, so they are hashed on too. The same tester had a second cut-off bring in a renewal that
+no monitor had heard. Such a cut-off now gets a key of the present week.
 
 **Cost.** A terminal that was off for a whole renewal waits for its turn: seconds among a few thousand seats, and up to twelve minutes among 300,000.
 With the files that seats already have, only keys that no unentitled number holds can tell it from two seats that pool theirs. That takes about

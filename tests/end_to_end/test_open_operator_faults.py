@@ -305,7 +305,6 @@ def test_the_slower_of_two_reunions_discards_no_write(make_feed, tmp_path):
         pytest.fail("the acknowledged write is gone")
 
 
-@known_fault("a restore changes the publishers without raising their revision")
 def test_a_change_that_began_before_a_restore_revives_nobody_whom_it_removed(make_feed, tmp_path):
     feed = make_feed("--publisher", "leaked,quotes")
     server, trace = feed.servers[0], tmp_path / "trace"

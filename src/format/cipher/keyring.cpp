@@ -25,6 +25,10 @@ LearntSecrets lesson_of(KeyFrame frame, LineageRank rank, const SeatKeys& keys, 
   const LearntSecrets::Order order{rank, frame.revision};
   LearntSecrets lesson;
   if (keys.seat() >= frame.listed_from && keys.seat() < frame.listed_below) lesson.package_order = order;
+  const auto names = frame.kind < Kind::kSeats ? &LearntSecrets::keys : &LearntSecrets::weeks;
+  // The secret of its package then follows to that step.
+  if (LearntSecrets::lead_to(learnt.*names, frame.name) && !(learnt.*names).contains(frame.name))
+    (lesson.*names).try_emplace(frame.name);
   for (std::size_t at = 0; at < frame.wraps.size(); ++at) {
     const Wrap& wrap = frame.wraps[at];
     const std::optional<Secret> opener = opener_of(frame, wrap, keys, learnt);
@@ -37,8 +41,7 @@ LearntSecrets lesson_of(KeyFrame frame, LineageRank rank, const SeatKeys& keys, 
       slot = Known::package_slot(wrap.detail);
     }
     for (std::size_t which = 0; which < wrap.count; ++which) {
-      Known& known =
-          (frame.kind < Kind::kSeats ? lesson.keys : lesson.weeks)[which == 0 ? frame.name : frame.week];
+      Known& known = (lesson.*names)[which == 0 ? frame.name : frame.week];
       known.order = order;
       known.week = frame.kind == Kind::kCover ? frame.week : 0;
       known.slots[slot] = wrap.secrets[which];

@@ -36,7 +36,9 @@ ByName needed_steps(const ByName& steps) {
     order = std::max(order, known.order);
     const Name kept = last - std::min(last - name, kStepsKept);
     for (const auto& [slot, secret] : known.slots) {
-      if (slot > LearntSecrets::Known::kCommonSlot || !seen.insert(slot).second) continue;
+      const bool is_of_package = slot > LearntSecrets::Known::kCommonSlot;
+      if (is_of_package) needed[last].slots.emplace(slot, stepped(secret, last - name));
+      if (is_of_package || !seen.insert(slot).second) continue;
       needed[kept].slots.emplace(slot, stepped(secret, kept - name));
       needed[kept].week = known.week;
     }
@@ -82,6 +84,10 @@ std::optional<Secret> LearntSecrets::find(const ByName& among, Name name, std::u
   return known->second.slots.at(slot);
 }
 
+bool LearntSecrets::lead_to(const ByName& among, Name name) {
+  return std::ranges::any_of(among, [&](const auto& each) { return leads_to(each.first, name); });
+}
+
 void LearntSecrets::add(const LearntSecrets& more) {
   if (more.package_order > package_order) {
     package = more.package;
@@ -94,9 +100,7 @@ void LearntSecrets::add(const LearntSecrets& more) {
 void LearntSecrets::tidy() {
   tidy_names(keys);
   for (const auto& [name, key] : keys) {
-    if (std::ranges::any_of(weeks,
-                            [week = key.week](const auto& each) { return leads_to(each.first, week); }))
-      weeks.try_emplace(key.week);
+    if (lead_to(weeks, key.week)) weeks.try_emplace(key.week);
   }
   tidy_names(weeks);
 }

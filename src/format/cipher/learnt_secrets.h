@@ -34,6 +34,8 @@ struct LearntSecrets {
   ByName weeks;
 
   static std::optional<Secret> find(const ByName& among, Name name, std::uint32_t slot);
+  /// Whether that is a step of one of those.
+  static bool lead_to(const ByName& among, Name name);
   void add(const LearntSecrets& more);
   /// Keeps only the latest few keys and weeks, and of their steps only those that are needed. It may hash for
   /// long, so call it only once all that was added is known to be true.

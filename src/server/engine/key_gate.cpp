@@ -37,9 +37,7 @@ KeyGate::Verdict KeyGate::judge(const seats::SeatState& state, std::span<const p
 bool KeyGate::has_aired_next_key(const seats::SeatState& state,
                                  std::span<const peers::Heartbeat> monitors) const {
   const seats::AirKey& key = state.coming.front().key;
-  // A monitor that has restarted needs a whole turn, for which no cut-off may wait long.
-  const bool awaits_week = state.renewal && state.renewal->week == key.week &&
-                           (state.is_settled() || seats_turn_ < seats::kLeastKeyGap);
+  const bool awaits_week = state.renewal && state.renewal->week == key.week;
   return has_been_heard(monitors, key.name(), wraps_of_next_key_) &&
          (!awaits_week || has_been_heard(monitors, key.week.name(), 1));
 }

@@ -131,7 +131,15 @@ std::string objection_to(const NodeContext& node, const publishers::PublisherTab
 /// An objection is the answer, since the caller tries again after a refusal.
 Bytes change_publishers(NodeContext& node, Reader arguments) {
   publishers::PublisherTable later = publishers::read_table(arguments);
-  const std::string objection = objection_to(node, later);
+  const publishers::PublisherTable present = node.access.table();
+  Bytes basis;
+  Writer out(basis);
+  publishers::write_table(out, present);
+  // A restore changes the table, and not its revision.
+  const bool is_outdated =
+      later.revision == present.revision + 1 && !std::ranges::equal(arguments.rest(), basis);
+  const std::string objection =
+      is_outdated ? "the feed has been restored meanwhile: run this again" : objection_to(node, later);
   if (objection.empty() && !node.leader_inbox.propose(std::move(later)))
     throw InputError("it is not the broadcaster");
   return {objection.begin(), objection.end()};

@@ -1,6 +1,9 @@
 // The secrets that only servers can work out, from a week's own.
 #pragma once
 
+#include <map>
+#include <mutex>
+
 #include "base/record/channel_set.h"
 #include "format/cipher/secret.h"
 
@@ -19,14 +22,28 @@ struct Week {
   }
   [[nodiscard]] cipher::Name name() const { return cipher::name_of(secret) + step; }
   [[nodiscard]] cipher::Secret of_package(ChannelSet package) const {
-    return cipher::derive(secret, "package", std::uint64_t{step} << kMaxChannels | package.bits());
+    const std::scoped_lock lock(packages_->mutex);
+    auto& [steps, last] = packages_->latest[package.bits()];
+    if (steps == 0 || steps > step)
+      std::tie(steps, last) = std::pair(0U, cipher::derive(secret, "package", package.bits()));
+    last = cipher::stepped(last, step - steps);
+    steps = step;
+    return last;
   }
-  bool operator==(const Week&) const = default;
+  bool operator==(const Week& other) const { return secret == other.secret && step == other.step; }
 
   std::uint32_t number = 0;
   cipher::Secret secret{};  ///< It never airs.
   std::uint32_t step = 0;
   std::array<cipher::Secret, kMaxChannels> channels{};
+
+ private:
+  /// Copies share this, so that no step is taken twice.
+  struct Packages {
+    std::mutex mutex;
+    std::map<std::uint16_t, std::pair<std::uint32_t, cipher::Secret>> latest;
+  };
+  std::shared_ptr<Packages> packages_ = std::make_shared<Packages>();
 };
 
 /// One key for each channel. They change together.
@@ -46,8 +63,7 @@ struct AirKey {
   }
   /// For the barred seats that still have that package.
   [[nodiscard]] cipher::Secret of_package(ChannelSet package) const {
-    return cipher::derive(week.secret, "barred", std::uint64_t{step} << kMaxChannels | package.bits(),
-                          common);
+    return cipher::stepped(cipher::derive(week.secret, "barred", package.bits(), common), step);
   }
   [[nodiscard]] cipher::Secret for_nonces() const {
     return cipher::derive(week.secret, "nonce", step, common);

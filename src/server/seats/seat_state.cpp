@@ -52,6 +52,7 @@ class SeatStep {
     if (!orders_.is_outdated && !state_.renewal && state_.barred_through >= state_.week.number &&
         state_.is_encrypting())
       renew();
+    if (orders_.holds_key) put_off_unheard_renewal();
     const Week& week = week_of_next_key();
     const Week& last = state_.coming.empty() ? state_.week : state_.coming.back().key.week;
     if (state_.current && week.number != last.number && (state_.coming.empty() || !orders_.is_outdated))
@@ -113,6 +114,17 @@ class SeatStep {
         Carousel::of_all_seats(state_).air_bytes() + Carousel::of_recent_grants(state_).air_bytes();
     renewal.air_owed = from_seconds(kLeastTurns * bytes / (state_.key_rate * kSeatsShare));
     ++state_.revision;
+  }
+
+  /// A cut-off does not wait for it, but gets a key of the present week first.
+  void put_off_unheard_renewal() {
+    if (!state_.renewal || state_.coming.empty() || state_.is_settled()) return;
+    const ComingKey& next = state_.coming.front();
+    if (next.key.week != state_.renewal->week || !next.is_due() || next.aired < kKeyNotice + kLeastKeyGap)
+      return;
+    state_.coming.clear();
+    state_.renewal->air_owed = 2 * kKeyNotice;
+    state_.owes_key = true;
   }
 
   [[nodiscard]] const Week& week_of_next_key() const {

@@ -46,7 +46,9 @@ class Seats : public testing::Test {
     const std::uint64_t before = state_.revision;
     ++commit_.version;
     if (on_air_) heard_ = commit_.version;
-    state_.apply(commit_, change, heard_);
+    const bool is_renewing =
+        state_.renewal && !state_.coming.empty() && state_.coming.front().key.week == state_.renewal->week;
+    state_.apply(commit_, change, heard_, {.holds_key = is_renewing && !hears_renewal_});
     if (state_.revision != before) sender_->follow(state_);
   }
 
@@ -56,6 +58,12 @@ class Seats : public testing::Test {
 
   Dish& install(Seat seat) {
     return dishes_.insert_or_assign(seat, Dish{state_.issue(seat, {lineage_, lineage_})}).first->second;
+  }
+
+  void hear(Seat seat, const cipher::KeyFrame& frame) {
+    const wire::SealWriter seals(kFeed, wire::certify(kRoot, kFeed, wire::KeySeed{2, 1}, 1), packet_bytes_);
+    dishes_.at(seat).keyring.open(
+        seals.write_keys({.lineage = lineage_, .with_certificate = true}, 0, write_key_frame(frame)));
   }
 
   void step() {
@@ -123,6 +131,7 @@ class Seats : public testing::Test {
   wire::KeySeed signing_root_ = kRoot;
   std::size_t packet_bytes_ = 1500;
   bool on_air_ = true;
+  bool hears_renewal_ = true;
   Version heard_ = 0;
   std::unique_ptr<AirCipher> sender_;
   std::map<Seat, Dish> dishes_;
@@ -368,10 +377,7 @@ TEST_F(Seats, KeepUpWithHundredsOfGrantsAwakeOrAsleep) {
     run(300ms, {{1, kBoth}});
   }
   EXPECT_LT(dishes_.at(1).saved.size(), 3000U);
-  const Carousel cover = Carousel::of_key(state_, state_.current.value());
-  wire::SealWriter seals(kFeed, wire::certify(kRoot, kFeed, wire::KeySeed{2, 1}, 1), packet_bytes_);
-  dishes_.at(2).keyring.open(seals.write_keys({.lineage = lineage_, .with_certificate = true}, 0,
-                                              write_key_frame(cover.frame_at(0, 1000))));
+  hear(2, Carousel::of_key(state_, state_.current.value()).frame_at(0, 1000));
   EXPECT_EQ(reads(2), kBoth);
 }
 
@@ -444,6 +450,32 @@ TEST_F(Seats, OfAFastCarrierDoNotWaitForASlowOne) {
   commit(encode_seat_change({.number = state_.changes + 1, .key_rate = 400, .grants = grants}));
   run(8s);
   EXPECT_EQ(reads(2000), kBoth);
+}
+
+TEST_F(Seats, AreCutOffThoughNoMonitorHearsTheRenewal) {
+  grant({{1, kBoth}, {2, kBoth}});
+  for (const Seat seat : {1, 2}) install(seat);
+  run(3s);
+  hears_renewal_ = false;
+  grant({{2, kNone}});
+  run(50s, {{1, kBoth}});
+  EXPECT_EQ(could_read(2), kNone);
+  EXPECT_TRUE(state_.renewal);
+  hears_renewal_ = true;
+  run(30s, {{1, kBoth}});
+  EXPECT_FALSE(state_.renewal);
+}
+
+TEST_F(Seats, NeedTheirPackageOnlyOnceThoughGrantsFollow) {
+  install(1).loss = 1;
+  grant({{1, kBoth}});
+  hear(1, Carousel::of_all_seats(state_).frame_at(0, 1000));
+  grant({{3, kBoth}});
+  run(28s);
+  const Carousel recent = Carousel::of_recent_grants(state_);
+  for (int turn = 0; turn < 2; ++turn) hear(1, recent.frame_at(2, 1000));
+  hear(1, Carousel::of_key(state_, state_.current.value()).frame_at(0, 1000));
+  EXPECT_EQ(reads(1), kBoth);
 }
 
 TEST_F(Seats, OfTwoForksGetDifferentKeys) {

@@ -107,11 +107,12 @@ void make_saved_change(const settings::ServerConfig& config, const std::function
 
 /// Gives the table once it has the revision of `wanted`, by this change or by another. Only one offer of a
 /// revision can commit, so it is safe to make one again.
-publishers::PublisherTable offer_publishers(PeerClient& broadcaster,
+publishers::PublisherTable offer_publishers(PeerClient& broadcaster, const publishers::PublisherTable& basis,
                                             const publishers::PublisherTable& wanted) {
   Bytes bytes;
   Writer out(bytes);
   publishers::write_table(out, wanted);
+  publishers::write_table(out, basis);
   const Bytes objection = broadcaster.ask(PeerRequest::kChangePublishers, bytes, kChangeTimeout);
   if (!objection.empty()) throw InputError(std::string(as_text(objection)));
   publishers::PublisherTable present;
@@ -166,7 +167,7 @@ void commit_publishers(const settings::ServerConfig& config,
       change(wanted);
       if (wanted == present) return;
       ++wanted.revision;
-      if ((present = offer_publishers(broadcaster, wanted)) == wanted) return;
+      if ((present = offer_publishers(broadcaster, present, wanted)) == wanted) return;
     }
   });
 }
