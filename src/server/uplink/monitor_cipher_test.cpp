@@ -73,9 +73,9 @@ TEST_F(EncryptedAir, HasReachedEverySeatAfterAboutTheTimeThatARestoreForetells) 
   monitors.follow_seats(state);
   const Duration wait = sender.plan().turn_of_all_seats();
   air_for(wait / 3, {kRestChannel});
-  EXPECT_EQ(monitors.heard_keys().at(state.week.name()), 0U);
+  EXPECT_EQ(monitors.heard_keys().at(state.stranding.value().revision), 0U);
   air_for(2 * wait / 3, {kRestChannel});
-  EXPECT_EQ(monitors.heard_keys().at(state.week.name()), 1U);
+  EXPECT_EQ(monitors.heard_keys().at(state.stranding.value().revision), 1U);
 }
 
 }  // namespace
