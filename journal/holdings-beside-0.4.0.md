@@ -15,5 +15,5 @@ commas [passed for 2](bugs/cash-that-reads-two-ways.md). The 84 have the same am
 The model then wrote 34 new sheets, which are in `tests/holdings/homemade.txt`. None was wrong and complete. At first 28 gave their number at
 first try, and 30 do now that a bare `S` beside `L`, and a date under `Sold on`, are guessed as they are meant. Ten need a choice on a line or a column.
 
-A real iShares file was valued in a feed of 490 of its shares, under Nasdaq's names of 2020. Comparing names raised 11 questions, and 2 once spacing
-was ignored. One of those is another company, since Coterra has taken Contura's ticker.
+A real iShares file was valued in a feed of 490 of its shares, under Nasdaq's names of 2020. Comparing names raised 11 questions, and 3 once spacing
+was ignored and first words had to agree. One of those is another company, since Coterra has taken Contura's ticker.

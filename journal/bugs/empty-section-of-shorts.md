@@ -10,6 +10,9 @@
 question, and the new choice `count below` ends a section that has no rows. Letting every title end a section was tried first, and
 [misread subtitles](subtitle-negates-later-longs.md).
 
+Random series of files with known totals then showed two more faults. An empty last section was saved as a footer, so its later rows were counted. A title
+with a sum was no part of a subtitle's place. With those mended, all 7,590 files were right.
+
 **Cost.** A file with sections asks once for each new order of its titles.
 
-**Test.** `RowChoices.AnEmptySectionOfShortsNegatesNoLongs` and `ASubtitleOfLongsEndsNoLaterShorts`.
+**Test.** `RowChoices.AnEmptySectionOfShortsNegatesNoLongs`, `ALastTitleIsAskedAboutOnceItHasRows` and `ASubtitleOfLongsEndsNoLaterShorts`.

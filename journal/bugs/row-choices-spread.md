@@ -12,6 +12,7 @@ silenced the rest.
 new choices and saved ones, so those of 0.5.0 ask again. Signs and skips apply to cash. A conflict leaves the row unvalued, and says why.
 
 **What failed on the way.** Letting Count win over a side was rejected, since Count also answers other questions and would then turn a short into a long.
+Leaving cash out of the fingerprint at first left out pairs such as `EUR/USD` too. `owed` passed on by its wording, which it now does only if that names a debt.
 
 **Cost.** Choices on rows are asked again after each trade, with the last choice as the guess. Nothing else tells the next day's file
 from another portfolio of the same symbols.

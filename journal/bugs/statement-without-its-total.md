@@ -7,8 +7,9 @@
 **Cause.** The shipped layout skipped its totals.
 
 **Fix.** A total must follow the last position, and its figure is checked. The statement repeats each total in its base currency, so a total
-just below one in another currency need only be at a plausible rate.
+just below one in another currency need only be at a plausible rate. At first that also excused a file with one total for each currency, so
+the rows above must now all be in the first.
 
 **Cost.** None on the ordinary files.
 
-**Test.** `Evidence.AStatementNeedsItsTotal`.
+**Test.** `Evidence.AStatementNeedsItsTotal` and `EachCurrencysTotalIsChecked`.

@@ -11,6 +11,18 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::StartsWith;
 
+/// The total of these rows under the first header of a shipped layout. A star stands for the header again.
+std::string download_total(const std::string& layout, std::string rows) {
+  Desk desk{.file = {.layouts = layouts_with_shipped({})}};
+  std::vector<std::string> headers;
+  for (const Column& column :
+       std::ranges::find(desk.file.layouts, layout, &SavedLayout::name)->layout.tables[0].columns)
+    headers.push_back(column.header);
+  const std::string header = fmt::format("{} / ", fmt::join(headers, ","));
+  if (const std::size_t star = rows.find("* / "); star != std::string::npos) rows.replace(star, 4, header);
+  return desk.value(header + rows + "\n");
+}
+
 TEST(RowChoices, TwoLinesOfOneWordingHaveAChoiceEach) {
   for (const char* text :
        {"Account,Symbol,Quantity / 1001,AAA,10 / 1001,CASH,5000 / 1002,EEE,10 / 1002,CASH,2000",
@@ -133,6 +145,49 @@ TEST(Evidence, ANearPriceSettlesNoName) {
 TEST(Evidence, ANameMayBeSpacedOtherwise) {
   EXPECT_TRUE(are_alike_names("WW GRAINGER INC", "W.W. Grainger, Inc. Common Stock"));
   EXPECT_FALSE(are_alike_names("COTERRA ENERGY INC", "Contura Energy, Inc."));
+  EXPECT_FALSE(are_alike_names("AMERICAN AIRLINES GROUP", "Anglo American plc"));
+  EXPECT_FALSE(are_alike_names("SHORT TESLA INC", "Tesla, Inc."));
+}
+
+TEST(Evidence, ABondMayHaveOnlyItsIssuersName) {
+  for (const auto& [key, price, face] :
+       {std::tuple("DE0001102481", 52.1, 100000), {"G91703AB7", 55.0, 200000}, {"US037833DW79", 98.5, 550}}) {
+    const HoldingsFile file{.sheet = read_holdings(csv::whole_text(fmt::format("{},{}\n", key, face)))};
+    Market market(true);
+    market.learn(key, {.listed = true, .price = price, .currency = "USD", .name = "Issuer Inc"});
+    EXPECT_EQ(settle(file, proposer::propose, market).basis, Basis::kUnconfirmed) << key;
+    EXPECT_TRUE(market.wanted().empty());
+  }
+}
+
+TEST(Evidence, EachCurrencysTotalIsChecked) {
+  Desk desk;
+  const std::string rows = "Symbol,Qty,Value,Currency / AAA,10,100,USD / EEE,40,200,EUR / ";
+  const std::string totals = "Total EUR,,200,EUR / Total USD,,100,USD";
+  ASSERT_EQ(desk.confirm(rows + totals, {{"line 4", "total"}, {"line 5", "total"}}), "200 EUR; 100 USD");
+  EXPECT_THAT(desk.value(rows + "Total EUR,,200,EUR / Total USD,,180,USD"), StartsWith("partial"));
+  const auto total = [](const char* currency, int value) {
+    return fmt::format(" / Open Positions,Total,,Stocks,{},,,,,,1,,{},1,", currency, value);
+  };
+  const std::string euros =
+      "Open Positions,Data,Summary,Stocks,EUR,EEE,-,10,1,4,40,5,50,10," + total("EUR", 50) + total("USD", 55);
+  const std::string dollars = " / Open Positions,Data,Summary,Stocks,USD,AAA,-,10,1,8,80,10,100,20,";
+  const std::string layout = "interactive-brokers-statement";
+  EXPECT_EQ(download_total(layout, euros + dollars + total("USD", 100) + total("USD", 155)),
+            "100 USD; 50 EUR");
+  EXPECT_EQ(download_total(layout, euros + total("EUR", 49)), "partial 50 EUR");
+}
+
+TEST(RowChoices, PassToNoOtherPortfolioOfTheSamePairs) {
+  Desk desk{.file = {.aliases = {{"EUR/USD", "AAA"}, {"GBP/USD", "BBB"}}}};
+  ASSERT_EQ(desk.confirm("Symbol,Qty / EUR/USD,30 / GBP/USD,5", {{"line 3", "minus"}}), "200 USD");
+  EXPECT_THAT(desk.value("Symbol,Qty / EUR/USD,90 / GBP/USD,5"), StartsWith("unconfirmed"));
+}
+
+TEST(RowChoices, AnOverdraftPassesToNoOtherPortfolio) {
+  Desk desk;
+  ASSERT_EQ(desk.confirm("Symbol,Qty,Value / CCC,9,900 / Kasse,,500", {{"line 3", "owed USD"}}), "400 USD");
+  EXPECT_EQ(desk.confirm("Symbol,Qty,Value / AAA,1,10 / Kasse,,700"), "'line 3' is still open");
 }
 
 TEST(Evidence, ATitleAboveTheHeaderIsAskedAbout) {
@@ -196,18 +251,6 @@ TEST(Evidence, AStandardFileThatReadsTwoWaysIsNotComplete) {
     EXPECT_TRUE(desk.last.partial()) << text;
   }
   EXPECT_EQ(Desk{.feed = "price"}.value("Symbol,Quantity,Price / AAA,1,$10 / JJJ,1,¥2500"), "partial ");
-}
-
-/// The total of these rows under the first header of a shipped layout. A star stands for the header again.
-std::string download_total(const std::string& layout, std::string rows) {
-  Desk desk{.file = {.layouts = layouts_with_shipped({})}};
-  std::vector<std::string> headers;
-  for (const Column& column :
-       std::ranges::find(desk.file.layouts, layout, &SavedLayout::name)->layout.tables[0].columns)
-    headers.push_back(column.header);
-  const std::string header = fmt::format("{} / ", fmt::join(headers, ","));
-  if (const std::size_t star = rows.find("* / "); star != std::string::npos) rows.replace(star, 4, header);
-  return desk.value(header + rows + "\n");
 }
 
 TEST(Evidence, AShippedLayoutExcusesNothing) {
@@ -314,6 +357,8 @@ TEST(RowChoices, ATitleWithASumOrAboveTheHeaderIsHeldToItsPlaceToo) {
                          {{"line 2", "skip"}, {"line 4", "minus below"}}),
             "80 USD");
   const std::string turned = "Symbol,Qty,Value / Short,,20 / BBB,1,20 / Long,,100 / AAA,10,100";
+  desk.value("Symbol,Qty,Value / Short,,20 / BBB,1,20 / Long,,100 / Cash,,5 / AAA,10,100");
+  EXPECT_THAT(desk.open(), ElementsAre("line 4", "line 5"));
   EXPECT_EQ(desk.confirm(turned), "'line 4' is still open");
   EXPECT_EQ(desk.confirm(turned, {{"line 4", "count below"}}), "80 USD");
   const std::string rest = " / Osakkeet / Symbol,Qty / AAA,1";

@@ -186,6 +186,7 @@ TEST(Confirming, ANumberThatEitherMarkExplainsIsAskedAbout) {
   EXPECT_EQ(desk.value("Symbol;Qty / AAA;2.000"), "20000 USD");
   EXPECT_EQ(desk.value("Symbol,Qty / AAA,2.000"), "unconfirmed 20 USD");
   EXPECT_EQ(desk.value("Symbol,Qty,Avg Cost / AAA,2.000,9.50"), "20 USD");
+  EXPECT_EQ(desk.value("Symbol,Qty,Price,Value / AAPL,1.125,200,225"), "225 USD");
   EXPECT_THAT(desk.value("Symbol,Qty / AAA,\"2,000\""), StartsWith("unconfirmed"));
 }
 

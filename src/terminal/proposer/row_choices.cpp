@@ -63,7 +63,7 @@ bool suits_wording(Draft& draft, std::size_t index, const Rule& rule) {
       return (is_like_cash || !use.identity || !is_listed(draft, index)) &&
              (rule.argument.empty() || shows_currency(draft, index, rule.argument));
     case Effect::kOwed:
-      return !use.identity && !is_like_cash && shows_currency(draft, index, rule.argument);
+      return !use.identity && kDebtWords.in(use.line_key) && shows_currency(draft, index, rule.argument);
     case Effect::kTotal:
       return kTotalWords.in(csv::line_text(row.cells)) || (!is_like_cash && !is_listed(draft, index));
     case Effect::kTimes:
@@ -92,17 +92,20 @@ const Rule* lapsed_rule_of(const Draft& draft, const RowReading& use) {
     const RowIdentity& row = saved->first;
     const bool is_same_row =
         row.quantity.empty() || (row.quantity == key.quantity && row.earlier == key.earlier);
-    if (use.is_title || (is_same_row && row.portfolio == key.portfolio)) return &saved->second;
+    if (!use.identity || (is_same_row && row.portfolio == key.portfolio)) return &saved->second;
   }
   return nullptr;
 }
 
-/// A title, or a line of figures just above a holding, such as a title with its sum.
+/// A title, or a line of figures above a holding or its cash, such as a title with its sum.
 bool may_end_section(const Draft& draft, std::size_t index, const Rule& rule) {
   const std::vector<RowReading>& rows = draft.reading->rows;
-  return rows[index].is_title ||
-         (!rows[index].identity && !rule.holds_something() && rows[index].line_key != kNumber &&
-          index + 1 < rows.size() && rows[index + 1].identity);
+  std::size_t next = index + 1;
+  if (rows[index].is_title) return true;
+  if (rows[index].identity || rule.holds_something() || rows[index].line_key == kNumber) return false;
+  while (next < rows.size() && !rows[next].identity && (rows[next].holding || rows[next].place.is_header))
+    ++next;
+  return next < rows.size() && rows[next].identity;
 }
 
 /// A title in a section may end it or belong to it, and its wording does not say which.
@@ -121,6 +124,13 @@ void reconcile_title(Draft& draft, std::size_t index, Rule rule) {
       (kBuyWords.in(use.line_key) || lapsed_rule_of(draft, use) != nullptr))
     rule = {.effect = Effect::kCountBelow, .open = true};
   set_own_rule(draft, index, {rule, "are the rows below it short, left out or counted?"});
+}
+
+/// Whether the line has a value in its column and no quantity, and is not called a total.
+bool has_only_value(const Draft& draft, std::size_t index) {
+  const RowReading& use = draft.reading->rows[index];
+  return use.place.table && draft.sheet.rows[index].cells.size() > 2 && use.value.value_or(0) != 0 &&
+         !use.quantity && !kTotalWords.in(use.line_key);
 }
 
 bool is_same_choice(const Rule& one, const Rule& other) { return one.text() == other.text(); }
@@ -145,7 +155,8 @@ void set_own_rule(Draft& draft, std::size_t index, const Guess& guess) {
   const RowIdentity key = is_amount && !use.shares_wording ? use.own_key().with_any_amount() : use.own_key();
   // Two portfolios may have the same symbols. Only a choice that changes no amount can safely hold for both.
   const bool changes_amount = use.identity ? guess.rule.effect != Effect::kCount
-                                           : guess.rule.holds_something() || looks_like_cash(draft, index);
+                                           : guess.rule.holds_something() || looks_like_cash(draft, index) ||
+                                                 is_line_of_cash(draft.base, use);
   const bool needs_others = changes_amount || std::ranges::any_of(draft.base.rows, [&](const auto& saved) {
                               return saved.first.portfolio == key.portfolio &&
                                      saved.first.subject() == key.subject() && !saved.first.others.empty();
@@ -175,7 +186,7 @@ void forget_changed_rows(Draft& draft) {
     const RowIdentity& row = entry.first;
     // One that names the other rows' quantities may be another portfolio's.
     return (row.portfolio.empty() || row.portfolio == draft.reading->portfolio) && row.others.empty() &&
-           subjects.contains(row.subject()) && !met.contains(row);
+           entry.second.effect != Effect::kCount && subjects.contains(row.subject()) && !met.contains(row);
   });
 }
 
@@ -221,10 +232,10 @@ void take_line_answers(Draft& draft) {
     if (wording == shared.end()) continue;
     const Rule* rule = answers.contains(index) ? &answers.at(index) : rule_of(draft.layout, rows[index]);
     // One owner's choice to leave an amount out is not another's.
-    const bool drops_amount = wording->second.effect == Effect::kSkip && rows[index].place.table &&
-                              draft.sheet.rows[index].cells.size() > 2 && !rows[index].is_ruled &&
-                              rows[index].value.value_or(0) != 0 && !rows[index].quantity &&
-                              !kTotalWords.in(rows[index].line_key);
+    const Rule* saved = rule_of(draft.base, rows[index]);
+    const bool drops_amount = wording->second.effect == Effect::kSkip &&
+                              (saved == nullptr || saved->effect != Effect::kSkip) &&
+                              has_only_value(draft, index);
     if (rule == nullptr || (drops_amount && !rows[index].shares_wording) ||
         !is_same_choice(*rule, wording->second) || chosen_before.contains(rows[index].own_key().subject()))
       shared.erase(wording);

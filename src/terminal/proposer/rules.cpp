@@ -87,8 +87,8 @@ std::ptrdiff_t digits_in(std::string_view text) {
 /// A CUSIP, an ISIN, or a ticker with a coupon and a date.
 bool is_like_bonds_key(std::string_view key) {
   if (digits_in(key) < 5 || key.back() > '9') return false;
-  return (key.size() == 9 && key.front() <= '9') || (key.size() == 12 && digits_in(key.substr(0, 2)) == 0) ||
-         key.find(' ') != std::string::npos;
+  return (key.size() == 9 && (key.front() <= '9' || digits_in(key) < 8)) ||
+         (key.size() == 12 && digits_in(key.substr(0, 2)) == 0) || key.find(' ') != std::string::npos;
 }
 
 bool may_be_bond(const Holding& holding, const Row& row, const RowReading& use, Market& market) {
@@ -111,10 +111,12 @@ bool may_be_bond(const Holding& holding, const Row& row, const RowReading& use, 
   if (!is_like_bonds_key(key))
     return face >= kLeastFace && (has_coupon(holding.name) ||
                                   (digits_in(key) > 1 && key.front() > '9' && has_coupon(market.name(key))));
-  // A bond's name has its coupon or its year. Only the feed's name can show that such a key is a share's.
+  // A bond's name has its coupon or its year. It may also be just its issuer's, like a share's.
   const auto is_bonds = [](std::string_view name) { return digits_in(name) > 0 || kBondWords.in(name); };
   const std::string_view name = market.name(key);
-  return is_bonds(holding.name) || is_bonds(name) || (name.empty() && face >= kLeastFace);
+  const bool is_round = face >= 1000 && std::fmod(face, 100) == 0;
+  return is_bonds(holding.name) || is_bonds(name) || is_round ||
+         (face >= kLeastFace && (name.empty() || std::abs(price - 100) < 15));
 }
 
 }  // namespace

@@ -44,7 +44,7 @@ inline constexpr Words kSellWords{"sell sold short sld verkauf vente venta"};
 inline constexpr Words kClosingWords{"close_long close_short short_cover"};
 inline constexpr Words kTotalWords{"total* summe gesamt* all_accounts"};
 inline constexpr Words kCashWords{"cash money_market"};
-inline constexpr Words kDebtWords{"loan debit"};
+inline constexpr Words kDebtWords{"loan debit owed"};
 inline constexpr Words kDetailWords{"lot"};
 inline constexpr Words kCoinWords{"btc eth sol xrp ltc"};
 

@@ -78,11 +78,6 @@ std::string currency_of_mark(std::string_view mark) {
   return std::string(is_currency(mark) ? mark : "");
 }
 
-bool is_reserved_symbol(std::string_view symbol) {
-  const std::string code = currency_code(symbol);
-  return code == "CASH" || code == "TOTAL" || code == "SUM" || is_currency(code);
-}
-
 bool is_same_currency(std::string_view stated, std::string_view code) {
   if (stated == "$") return code.ends_with('D') || code == "MXN";
   return currency_code(stated) == currency_code(code);
@@ -153,16 +148,16 @@ std::vector<std::string> words_of(std::string_view text) {
 }
 
 bool are_alike_names(std::string_view one, std::string_view other) {
-  const auto leads_in = [](const std::vector<std::string>& first, const std::vector<std::string>& second) {
-    return !first.empty() && !second.empty() &&
-           (is_short_for(first.front(), second.front()) || std::ranges::count(second, first.front()) > 0);
-  };
   const std::vector<std::string> words = words_of_name(one);
   const std::vector<std::string> others = words_of_name(other);
   const auto start_of = [](const std::vector<std::string>& some) {
     return std::accumulate(some.begin(), some.end(), std::string()).substr(0, kStartOfName);
   };
-  return start_of(words) == start_of(others) || leads_in(words, others) || leads_in(others, words);
+  if (words.empty() || others.empty()) return words == others;
+  const bool are_turned =
+      std::ranges::count(others, words.front()) > 0 && std::ranges::count(words, others.front()) > 0;
+  return are_turned || start_of(words) == start_of(others) || is_short_for(words.front(), others.front()) ||
+         is_short_for(others.front(), words.front());
 }
 
 std::string shape_of(std::string_view cell) {

@@ -23,8 +23,6 @@ double units_per_dollar(std::string_view code);
 inline bool is_currency(std::string_view code) { return units_per_dollar(code) > 0; }
 /// The code for a code or a sign, "$" for a dollar with no country, and otherwise nothing.
 std::string currency_of_mark(std::string_view mark);
-/// Whether it is CASH, TOTAL, SUM or a currency's code, which are seldom tickers.
-bool is_reserved_symbol(std::string_view symbol);
 /// `stated` may be "$".
 bool is_same_currency(std::string_view stated, std::string_view code);
 
@@ -48,7 +46,7 @@ bool is_blank(std::string_view cell);
 std::string folded(std::string_view cell);
 /// Its runs of letters and digits, folded.
 std::vector<std::string> words_of(std::string_view text);
-/// Whether they start alike, or the first word of either is in the other. Accents and spacing may differ.
+/// Whether they start alike, or the first word of each is in the other. Accents and spacing may differ.
 bool are_alike_names(std::string_view one, std::string_view other);
 /// One of the shapes above, or else the cell folded. Amounts and dates may change from file to file.
 std::string shape_of(std::string_view cell);

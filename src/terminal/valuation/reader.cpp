@@ -180,9 +180,11 @@ class Reader {
     if (is_of_another_day(use.line_key)) use.line_key.insert(0, kAnotherDay);
   }
 
-  /// Cash and totals change from day to day, so they tell no portfolio from another.
+  /// Cash changes from day to day, so it tells no portfolio from another.
   static std::uint32_t hash_of_position(const RowReading& use) {
-    if (!use.identity || std::ranges::any_of(words_of(use.identity->symbol), is_reserved_symbol)) return 0;
+    if (!use.identity || is_currency(use.identity->symbol) ||
+        std::ranges::count(words_of(use.identity->symbol), "cash") > 0)
+      return 0;
     const std::string position = use.identity->symbol + "\n" + use.identity->quantity;
     return XXH32(position.data(), position.size(), 0);
   }

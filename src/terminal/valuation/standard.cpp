@@ -42,7 +42,8 @@ std::optional<Layout> standard_layout(const Sheet& sheet) {
   if (!table) return {};
   const auto is_reserved = [&](const Row& row) {
     if (&row != sheet.rows.data() && table->is_headed_by(row)) return true;
-    return is_reserved_symbol(row.cell(table->find(Role::kSymbol)));
+    const std::string symbol = currency_code(row.cell(table->find(Role::kSymbol)));
+    return symbol == "CASH" || symbol == "TOTAL" || symbol == "SUM" || is_currency(symbol);
   };
   if (std::ranges::any_of(sheet.rows, is_reserved)) return {};
   return Layout{.tables = {std::move(*table)}};

@@ -1,6 +1,7 @@
 #include "terminal/valuation/table_cells.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/csv/placeholder.h"
 #include "terminal/valuation/cells.h"
@@ -15,6 +16,16 @@ bool may_be_amount(const Row& row, const Table& table, std::size_t column) {
       role == Role::kValue || role == Role::kConvertedValue || (row.width == 2 && column == 1);
   return table.columns[column].counts() ||
          (is_value && row.cell(table.find(Role::kQuantity)).find_first_of("123456789") == std::string::npos);
+}
+
+/// Whether the row's quantity and price give its value under this mark.
+bool multiplies_out(const Row& row, const Table& table, char mark) {
+  const auto size_of = [&](Role role) {
+    const std::optional<Figure> figure = figure_in(row.cell(table.find(role)), mark);
+    return figure ? std::abs(figure->amount.approximate()) : 0;
+  };
+  return std::abs(size_of(Role::kQuantity) * size_of(Role::kPrice) - size_of(Role::kValue)) <
+         size_of(Role::kValue) / 100;
 }
 
 /// Amounts have many lengths, and the numbers of accounts have one.
@@ -80,6 +91,9 @@ DecimalMark decimal_mark_in(const Sheet& sheet, const Layout& layout, const std:
       std::optional<std::size_t>& first =
           sheet.separator == ',' && cell.find(',') == std::string::npos ? plain : unclear;
       if (!is_amount || !reads_two_ways(cell)) continue;
+      if (const bool fits_point = multiplies_out(sheet.rows[index], table, '.');
+          fits_point != multiplies_out(sheet.rows[index], table, ','))
+        ++(fits_point ? points : commas);
       if (!first) first = index;
       has_point_in_money =
           has_point_in_money || (!columns[column].counts() && cell.find('.') != std::string::npos);

@@ -19,7 +19,8 @@ class TotalChecker {
   void run() {
     std::size_t failed = 0;
     for (std::size_t index = 0; index < reading_.rows.size() && failed < kMostFailedTotals; ++index) {
-      if (reading_.rows[index].effect != Effect::kTotal || restates_total(index) || total_holds(index))
+      if (reading_.rows[index].effect != Effect::kTotal || restates_total(index) || sums_up_totals(index) ||
+          total_holds(index))
         continue;
       ++failed;
       reading_.rows[index].holding = reading_.holdings.size();
@@ -83,6 +84,11 @@ class TotalChecker {
     // A row that is skipped as a lot or a closed position may or may not be in the file's total.
     const auto held_value_of = [&](const RowReading& use) { return use.holding ? value_of(use) : 0; };
     const double figure = total.value.value_or(quantity_of(total));
+    const std::string currency = currency_of(index);
+    const auto value_in_currency = [&](const RowReading& use) {
+      return currency_of(&use - reading_.rows.data()) == currency ? held_value_of(use) : 0;
+    };
+    if (needs_rates_ && !currency.empty() && adds_up(figure, index, value_in_currency, false)) return true;
     const bool is_rough =
         std::ranges::none_of(reading_.rows, [](const RowReading& use) { return use.identity && use.value; });
     if (figure == 0 || adds_up(figure, index, held_value_of, is_rough) ||
@@ -95,17 +101,38 @@ class TotalChecker {
                 figure, index, [](const RowReading&) { return 1.0; }, false));
   }
 
-  /// Whether it gives the total just above it again, in another currency.
+  [[nodiscard]] std::string currency_of(std::size_t index) const {
+    const std::optional<std::size_t> table = reading_.rows[index].place.table;
+    return table ? stated_currency(sheet_.rows[index], layout_.tables[*table], reading_.decimal_mark) : "";
+  }
+
+  /// Whether it follows the total of rows in one other currency, and may be that total converted.
   [[nodiscard]] bool restates_total(std::size_t index) const {
-    const RowReading& total = reading_.rows[index];
-    if (index == 0 || !total.place.table || !total.value) return false;
-    const RowReading& above = reading_.rows[index - 1];
-    const std::string from =
-        stated_currency(sheet_.rows[index - 1], layout_.tables[*total.place.table], reading_.decimal_mark);
-    const std::string to =
-        stated_currency(sheet_.rows[index], layout_.tables[*total.place.table], reading_.decimal_mark);
-    return above.effect == Effect::kTotal && above.value && !from.empty() && !to.empty() && from != to &&
-           may_be_rate(*total.value / *above.value, from, to);
+    const std::vector<RowReading>& rows = reading_.rows;
+    if (index < 2 || rows[index - 1].effect != Effect::kTotal || rows[index - 2].effect == Effect::kTotal)
+      return false;
+    const std::string from = currency_of(index - 1);
+    const std::string to = currency_of(index);
+    for (std::size_t above = index - 1; above-- > 0 && rows[above].effect != Effect::kTotal;) {
+      if (rows[above].holding && currency_of(above) != from) return false;
+    }
+    const double total = rows[index - 1].value.value_or(0);
+    return !from.empty() && !to.empty() && from != to && total != 0 &&
+           may_be_rate(rows[index].value.value_or(0) / total, from, to);
+  }
+
+  /// Whether it sums up the last totals in its own currency.
+  [[nodiscard]] bool sums_up_totals(std::size_t index) const {
+    const std::string currency = currency_of(index);
+    double sum = 0;
+    for (std::size_t above = index; !currency.empty() && above-- > 0;) {
+      const RowReading& use = reading_.rows[above];
+      if (use.effect != Effect::kTotal && above + 1 == index) return false;
+      if (use.effect != Effect::kTotal || currency_of(above) != currency) continue;
+      sum += use.value.value_or(0);
+      if (std::abs(sum - reading_.rows[index].value.value_or(0)) < 0.1) return true;
+    }
+    return false;
   }
 
   const Sheet& sheet_;
