@@ -12,7 +12,6 @@ from harness import DEADLINE_S, KESTREL, kestrel, wait_until
 from one_price import bid_of, read_bid, watching
 from rig.programs import running
 from server_rig import standbys
-from test_known_faults import known_fault
 
 
 def test_a_restore_takes_terminals_back_to_the_backup_under_a_higher_lineage(make_feed, tmp_path):

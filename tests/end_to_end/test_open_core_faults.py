@@ -1,4 +1,4 @@
-"""Open faults of the servers, as strict expected failures. Each has a file in journal/bugs."""
+"""Faults of the servers. Each has a file in journal/bugs."""
 
 import contextlib
 import datetime
@@ -18,7 +18,6 @@ from server_rig import answered, etcd_of, standbys
 from terminal_daemon import Daemon
 from test_evidence import refuses
 from test_full_disks import move_data, small_disk  # noqa: F401
-from test_known_faults import known_fault
 from test_real_disks_and_links import etcd_leader
 from test_seats import install, seats
 from test_server_machine_faults import with_wall_clock

@@ -1,4 +1,4 @@
-"""Open faults of the operators' commands, as strict expected failures. Each has a file in journal/bugs."""
+"""Faults of the operators' commands. Each has a file in journal/bugs."""
 
 import contextlib
 import json
@@ -14,7 +14,6 @@ import redis
 from harness import KESTREL, RECORDS, kestrel, wait_until
 from rig.programs import running
 from terminal_daemon import Daemon
-from test_known_faults import known_fault
 from test_seats import await_reading, install, reading, seats, write_list
 from test_upkeep_faults import command
 

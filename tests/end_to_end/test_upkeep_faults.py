@@ -11,7 +11,6 @@ import redis
 from harness import KESTREL, RECORDS, Server, kestrel, wait_until
 from rig.programs import run, running
 from rig.sites import joined_sites
-from test_known_faults import known_fault
 from test_server_machine_faults import with_wall_clock
 
 
