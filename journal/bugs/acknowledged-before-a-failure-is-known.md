@@ -11,11 +11,13 @@ While an answer is overdue, the server counts as stranded, so that the monitors'
 
 **On the way.** At first any stretch between two answers was dropped if under half of it was repeated. A model tester found that the monitors then blamed the broadcaster for a path
 that all servers shared: 5 handovers in 30 s at 30% loss, and 1 with reordering alone, where there had been none.
+The same tester found that 200 answers a second filled a way back of 64 kbit/s and stopped publishing, and that a server did not know the name of a datagram whose channel
+went no further, which cost 2 or 3 handovers in 30 s. A server now keeps the names of all that it sends.
 
 **Rejected.** A second watermark for receipts would have needed its own place in heartbeats, in replays and in the answer to a retry.
 
-**Cost.** Each acknowledgement waits for a round trip to the nearest relay, and up to about 10 ms more, by the code's own intervals. A relay answers the broadcaster up to 200 times
-a second in place of 20, which is about 90 kbit/s.
+**Cost.** Each acknowledgement waits for a round trip to the nearest relay, and up to about 25 ms more, by the code's own intervals. A relay answers the broadcaster up to 50 times
+a second in place of 20, which is about 22 kbit/s.
 
 **Tests.** `test_no_write_is_acknowledged_once_the_only_relay_has_hung` and `AirForARelay.*`.
 

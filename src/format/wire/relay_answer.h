@@ -8,7 +8,8 @@
 
 namespace kestrel::wire {
 
-inline constexpr Duration kRelayAnswerInterval = std::chrono::milliseconds(5);
+/// Acknowledgements wait for these, but the way back may be narrow.
+inline constexpr Duration kRelayAnswerInterval = std::chrono::milliseconds(20);
 /// "KRLY", when written.
 inline constexpr std::uint32_t kRelayAnswerMark = 0x594c524b;
 

@@ -91,20 +91,24 @@ void Destinations::air_to(Destination& destination, ChannelIndex channel, std::s
 
 void Destinations::send_run(ChannelIndex channel, std::span<const Bytes> run, Instant now) {
   bool needs_no_answer = false;
-  std::vector<UnrepeatedAir*> relays;
+  std::vector<Destination*> relays;
   for (Destination& destination : in_turn()) {
     if (destination.serves_terminals || needs_no_answer) air_to(destination, channel, run, now);
-    if (!destination.passes_on(channel, now)) continue;
     if (destination.health.answers().ever()) {
-      relays.push_back(&destination.unrepeated);
-    } else {
+      relays.push_back(&destination);
+    } else if (destination.passes_on(channel, now)) {
       needs_no_answer = true;
     }
   }
-  if (needs_no_answer || destinations_.back().serves_terminals) return;
+  if (destinations_.back().serves_terminals) return;
   for (const Bytes& datagram : run) {
-    const auto shared = std::make_shared<Bytes>(datagram);
-    for (UnrepeatedAir* relay : relays) relay->sent(shared, now);
+    const auto copy = needs_no_answer ? nullptr : std::make_shared<Bytes>(datagram);
+    for (Destination* relay : relays) {
+      // An answer may name any datagram, even of a channel that goes no further.
+      const bool counts = !relay->health.answers().left_out().has(channel);
+      relay->unrepeated.sent({wire::name_for_relays(datagram), counts ? datagram.size() : 0, now,
+                              relay->passes_on(channel, now) ? copy : nullptr});
+    }
   }
 }
 

@@ -91,7 +91,7 @@ void SendingThread::run(const std::stop_token& stop) {
   for (Instant review_due; !stop.stop_requested();) {
     Duration idle = transmitter_.send_packets(send);
     const Instant now = os::local_now();
-    if (destinations_.take_answers(now)) idle = std::min(idle, wire::kRelayAnswerInterval / 2);
+    if (destinations_.take_answers(now)) idle = std::min(idle, wire::kRelayAnswerInterval / 8);
     if (const std::optional<Bytes> probe = uplinks_.take_probe(now)) destinations_.send_probe(*probe, now);
     if (now >= review_due) {
       review(std::exchange(sent, false), now);

@@ -15,9 +15,9 @@ constexpr double kFewestRecent = 64;
 
 }  // namespace
 
-void UnrepeatedAir::sent(Datagram datagram, Instant now) {
-  while (!sent_.empty() && now - sent_.front().time > kLongestWaitForAnswer) sent_.pop_front();
-  sent_.push_back({wire::name_for_relays(*datagram), datagram->size(), now, std::move(datagram)});
+void UnrepeatedAir::sent(Sent datagram) {
+  while (!sent_.empty() && datagram.time - sent_.front().time > kLongestWaitForAnswer) sent_.pop_front();
+  sent_.push_back(std::move(datagram));
 }
 
 std::vector<Bytes> UnrepeatedAir::answered(const wire::RelayAnswer& answer) {
@@ -31,7 +31,7 @@ std::vector<Bytes> UnrepeatedAir::answered(const wire::RelayAnswer& answer) {
   if (is_lost(stretch, answer.repeated - std::exchange(repeated_before_, answer.repeated))) return {};
   std::vector<Bytes> repeated;
   for (const Sent& each : stretch) {
-    if (!each.datagram->empty()) repeated.push_back(std::exchange(*each.datagram, {}));
+    if (each.datagram && !each.datagram->empty()) repeated.push_back(std::exchange(*each.datagram, {}));
   }
   return repeated;
 }

@@ -10,10 +10,16 @@ namespace kestrel::uplink {
 
 class UnrepeatedAir {
  public:
-  /// Several relays may share one, and the first that repeats it empties it.
-  using Datagram = std::shared_ptr<Bytes>;
+  struct Sent {
+    std::uint32_t name = 0;
+    std::size_t size = 0;  ///< That the relay should count.
+    Instant time;
+    /// Null unless its answer is wanted. Several relays may share one, and the first that repeats it empties
+    /// it.
+    std::shared_ptr<Bytes> datagram;
+  };
 
-  void sent(Datagram datagram, Instant now);
+  void sent(Sent datagram);
   /// Gives what the answer vouches for. It drops an outage, and whatever is lost while under half gets
   /// through.
   std::vector<Bytes> answered(const wire::RelayAnswer& answer);
@@ -21,13 +27,6 @@ class UnrepeatedAir {
   [[nodiscard]] bool awaits_answer(Instant now) const;
 
  private:
-  struct Sent {
-    std::uint32_t name = 0;
-    std::size_t size = 0;
-    Instant time;
-    Datagram datagram;
-  };
-
   bool is_lost(const std::list<Sent>& stretch, std::uint64_t repeated);
 
   std::list<Sent> sent_;

@@ -11,8 +11,11 @@ class AirForARelay : public testing::Test {
     Bytes bytes(100, number);
     return bytes;
   }
+  [[nodiscard]] UnrepeatedAir::Sent awaited(std::uint8_t number) const {
+    return {wire::name_for_relays(packet(number)), 100, now, std::make_shared<Bytes>(packet(number))};
+  }
   void send(std::initializer_list<std::uint8_t> numbers) {
-    for (const std::uint8_t number : numbers) air.sent(std::make_shared<Bytes>(packet(number)), now);
+    for (const std::uint8_t number : numbers) air.sent(awaited(number));
   }
   static wire::RelayAnswer answer(std::uint64_t packets, std::uint8_t last) {
     return {.repeated = 100 * packets, .last = wire::name_for_relays(packet(last))};
@@ -47,9 +50,9 @@ TEST_F(AirForARelay, IsCountedAfreshAfterItsRestart) {
 
 TEST_F(AirForARelay, IsGivenOutOnceThoughTwoRepeatIt) {
   UnrepeatedAir other;
-  const auto shared = std::make_shared<Bytes>(packet(1));
-  air.sent(shared, now);
-  other.sent(shared, now);
+  const UnrepeatedAir::Sent shared = awaited(1);
+  air.sent(shared);
+  other.sent(shared);
   EXPECT_EQ(other.answered(answer(1, 1)), std::vector<Bytes>{packet(1)});
   EXPECT_TRUE(air.answered(answer(1, 1)).empty());
 }
@@ -63,6 +66,12 @@ TEST_F(AirForARelay, IsVouchedForThroughOrdinaryLossButNotThroughAnOutage) {
   now += std::chrono::milliseconds(400);
   send({14});
   EXPECT_TRUE(air.answered(answer(10, 14)).empty());
+}
+
+TEST_F(AirForARelay, IsVouchedForByALaterDatagramThatIsNotAwaited) {
+  send({1});
+  air.sent({.name = wire::name_for_relays(packet(2)), .time = now});
+  EXPECT_EQ(air.answered(answer(2, 2)), std::vector<Bytes>{packet(1)});
 }
 
 }  // namespace
