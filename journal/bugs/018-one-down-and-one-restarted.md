@@ -21,3 +21,6 @@ A's memory. Neither helps when C is lost and B then crashes before anything was 
 
 **Tests.** `DiskRule.TwoOfThreeGoOnWhenOneOfThemHasRestarted` is a strict expected failure. It must not be made to pass
 without such evidence. `test_one_gone_and_one_restarted_waits_for_confirmation` shows the wait and its cure on real servers.
+
+**Three of four voters, with the fifth server silent too.** A trial of `voters.pml` let them seed if two had run without a break. It found no error in three steps from five voters
+(1.3 million states). The searches with changes of the servers did not end in the time that there was, so the rule was not built.

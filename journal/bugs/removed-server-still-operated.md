@@ -14,9 +14,10 @@ supervisors' question, by which servers learn of a change, and the list of membe
 **Revocation.** That left etcd's peer port open, let the supervisors' question carry a false list, and did not tell apart two servers of one host.
 So each voter notes its certificate's serial number in the log, and every disk keeps a copy, which outlasts a restore. A certificate that no listed
 server has voted with is refused on both gRPC ports, and goes into the revocation list that etcd reads at each handshake, about 2 s after its member
-has gone. Its question is answered with the list and with who writes, and its own list is ignored.
+has gone. Its question is answered with the list and with who writes, and its own list is ignored. At first a server that was added again under the same name and host
+revived the old certificate, as a model tester found. So each revocation is noted too.
 
-**Left.** A certificate that never voted under 0.6.0 is known by its host alone, and so still opens etcd's port. etcd keeps a connection that was open
+**Left.** A move within one host revokes nothing. A certificate that never voted under 0.6.0 is known by its host alone, and so still opens etcd's port. etcd keeps a connection that was open
 already. A server with an empty disk knows no revocation until it votes. The machine also holds the signing key and the seats' secrets, so it must be wiped.
 
 **Tests.** `test_a_removed_servers_bundle_runs_no_command`, `test_a_removed_servers_certificate_does_not_open_the_logs_port` and

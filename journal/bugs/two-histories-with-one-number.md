@@ -9,5 +9,6 @@
 **Fix.** A checkpoint has the name too. A server or a recovery passes over one that the log knows by another name. If two logs of one generation have different names, the servers ask which history to keep.
 
 **Left.** Checkpoints of 0.5.0 have no name. A disk that joins servers which already run gives up its history without a question, as does one with an earlier generation.
+Time ran out before a fix was tried. `DiskRule.ADiskOfAnotherStartFromTheSameCopiesDoesNotJoinUnasked` is the expected failure.
 
 **Tests.** `Checkpointer.PassesOverAnotherHistoryWithTheSameLineage` and `DiskRule.TwoStartsFromTheSameCopiesAreTwoHistories`.

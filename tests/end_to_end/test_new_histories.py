@@ -376,6 +376,8 @@ def test_the_certificate_of_a_server_that_never_voted_is_revoked_too(make_feed):
 def test_a_removed_servers_certificate_does_not_open_the_logs_port(make_feed, tmp_path):
     feed, removed = feed_with_a_removed_server(make_feed, tmp_path / "backup")
     wait_until(lambda: not any(lists_members(server, removed) for server in feed.servers), "the revocation")
+    removed.bundle = shutil.move(removed.bundle, tmp_path / "removed")
+    add(feed, "s4", removed.host, "--authority", feed.folder)
     feed.restore(tmp_path / "backup")
     for server in feed.start().servers:
         assert lists_members(server, feed.servers[0]) and not lists_members(server, removed)

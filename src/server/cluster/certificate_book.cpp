@@ -19,6 +19,8 @@ std::string note_of(const std::string& serial, const config::ServerAddress& serv
   return serial + "/" + server.name + "/" + server.host;
 }
 
+std::string revocation_of(const std::string& serial) { return serial + "/revoked"; }
+
 }  // namespace
 
 CertificateBook::CertificateBook(const ClusterSettings& settings) : settings_(settings) {
@@ -45,6 +47,8 @@ void CertificateBook::exchange(etcd_log::EtcdClient& member, bool writable) {
   notes_.insert(
       note_of(serial_of(settings_.certificates.own.certificate), settings_.members[settings_.self]));
   review();
+  // Only the log's list revokes for good, since one from the settings may be a mistake.
+  for (const std::string& serial : revoked()) notes_.insert(revocation_of(serial));
   for (const std::string& note : notes_) {
     if (logged.contains(key_of_note(note))) continue;
     etcd_log::EtcdTransaction writing;
@@ -69,7 +73,8 @@ void CertificateBook::review() {
     const auto uses_it = [&](const config::ServerAddress& server) {
       return notes_.contains(note_of(serial, server));
     };
-    if (std::ranges::none_of(settings_.members, uses_it)) revoked.insert(serial);
+    if (notes_.contains(revocation_of(serial)) || std::ranges::none_of(settings_.members, uses_it))
+      revoked.insert(serial);
   }
   const std::scoped_lock lock(mutex_);
   revoked_ = std::move(revoked);

@@ -24,7 +24,7 @@ class CertificateBook {
 
  private:
   const ClusterSettings& settings_;
-  std::set<std::string> notes_;  ///< Each is SERIAL/NAME/HOST.
+  std::set<std::string> notes_;  ///< Each is SERIAL/NAME/HOST or SERIAL/revoked.
   std::size_t stored_ = 0;
   mutable std::mutex mutex_;
   Serials revoked_;

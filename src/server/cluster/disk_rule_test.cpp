@@ -99,6 +99,17 @@ TEST(DiskRule, AServerWithASlowLinkJoinsLast) {
       kJoin);
 }
 
+TEST(DiskRule, ADiskOfAnotherStartFromTheSameCopiesDoesNotJoinUnasked) {
+  MemberStatus other = among(0b111);
+  other.position->branch = 60;
+  MemberStatus running = writing();
+  running.branch = 50;
+  expect_failure("joining through b", [&] {
+    const Decision decision = at_once({other, running, running});
+    EXPECT_EQ(decision.action, kWait) << decision.reason;
+  });
+}
+
 TEST(DiskRule, APermitIsNotLentByADiskThatCouldNotNoteIt) {
   MemberStatus holder = permitted(7);
   holder.disk = Disk::kUnwritable;

@@ -182,6 +182,8 @@ class Supervisor::Parts {
     rule_ = DiskRule(settings_.list().names(), settings_.self);
     roll_call_.forget();
     book_.review();
+    if (reads_log && !list_.is_displaced())
+      book_.exchange(*member_->client, keeper_.disk() != Disk::kUnwritable);
     return true;
   }
 
