@@ -35,11 +35,13 @@ def test_keys_under_another_publishers_prefix_stay(make_feed, tmp_path, removed)
     assert bool(shares.hget("FX:A", "dropped_on")) == removed
 
 
-def test_the_unmarked_keys_of_an_export_stay_and_a_deleted_one_needs_room_for_its_mark(make_feed, tmp_path):
+def test_the_keys_of_an_export_stay_and_a_deleted_one_needs_room_for_its_mark(make_feed, tmp_path):
     feed = make_feed(
         "--keep-marks", schema=PRINTED, records="symbol,note,dropped_on\nEQ:A,x,\nEQ:B,x,20250225\nFX:A,x,\n"
     )
     roll(feed, tmp_path)
+    assert feed.redis().hget("EQ:B", "dropped_on") == "20250225"
+    kestrel("source", "purge", "main", "--config", feed.servers[0].config)
     with pytest.raises(redis.ResponseError, match="no room for its mark"):
         feed.redis().hset("EQ:B", "note", "n" * 16_380)
     assert list(feed.redis().scan_iter()) == ["EQ:A", "FX:A"]

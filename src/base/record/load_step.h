@@ -57,6 +57,8 @@ struct SourceClaim {
     kUpdatesOnly,  ///< It names no source. The batch's writes pass over keys that are not listed.
     kDoubt,        ///< As kDrop, also for an export's keys, but no later absence deletes them.
     kRelease,      ///< The unmarked keys are another publisher's, so rolls that lack them pass them over.
+    kShare,        ///< As kList, for keys that show that its files use a prefix of another publisher.
+    kImport,       ///< Those that no source lists lose any mark, and become keys of an export.
   };
   Kind kind = Kind::kList;
   std::string source;
@@ -67,6 +69,9 @@ struct SourceClaim {
 
   [[nodiscard]] bool changes_source() const {
     return kind == Kind::kDeclare || kind == Kind::kRename || kind == Kind::kRetire;
+  }
+  [[nodiscard]] bool lists() const {
+    return kind == Kind::kList || kind == Kind::kShare || kind == Kind::kImport;
   }
   /// In bytes. Finding a source, and even more changing one, takes time for each that the feed has.
   [[nodiscard]] std::size_t least_weight() const { return changes_source() ? 4096 : 256; }

@@ -95,7 +95,8 @@ void LoadState::enter_first_records(std::size_t count, const std::function<Row(s
     for (std::size_t at = count * share / kShares; at < count * (share + 1) / kShares; ++at) {
       const Row row = row_at(at);
       const auto* number = mark < row.size() ? std::get_if<std::int64_t>(&row[mark]) : nullptr;
-      const Membership membership{0, number == nullptr ? std::nullopt : day_of_mark(*number)};
+      const Membership membership{.dropped = number == nullptr ? std::nullopt : day_of_mark(*number),
+                                  .is_spared = is_export};
       entries[at] = {key_hash(std::get<std::string>(row.front())),
                      is_export && !membership.dropped ? kExportSeries : membership.id()};
     }

@@ -17,7 +17,7 @@ struct Membership {
   /// Set if the feed has marked the key. Its grace counts from this day: that of the drop, or of a later
   /// write.
   std::optional<Day> dropped;
-  bool is_loaded = false;  ///< A load by a publisher with unlimited rights has listed the key.
+  bool is_loaded = false;  ///< Files have had the key, so it is not simply another publisher's.
   bool is_spared = false;  ///< The key may be somebody else's, so no absence deletes it.
 
   /// None for a series.

@@ -66,10 +66,10 @@ LoadStep parse_step(const Schema& schema, Words words) {
     step.kind = Kind::kClear;
     if (words.size() == 4) step.batches = parse_count(words[3], "the count of batches");
   } else {
-    throw InputError(
-        fmt::format("unknown subcommand {}: use BEGIN, PART, END, CLEAR, TURN, HOLD, "
-                    "LIST, ADOPT, DROP, DOUBT, RELEASE, DELETE, SOURCE, RENAME, RETIRE or UPDATES",
-                    in_quotes(words[1])));
+    throw InputError(fmt::format(
+        "unknown subcommand {}: use BEGIN, PART, END, CLEAR, TURN, HOLD, "
+        "LIST, ADOPT, SHARE, IMPORT, DROP, DOUBT, RELEASE, DELETE, SOURCE, RENAME, RETIRE or UPDATES",
+        in_quotes(words[1])));
   }
   return step;
 }
@@ -98,9 +98,11 @@ void confine(SourceClaim& claim, const PublisherAccount& account) {
 
 std::optional<SourceClaim::Kind> kind_of_claim(std::string_view word) {
   using enum SourceClaim::Kind;
-  constexpr std::array<std::pair<std::string_view, SourceClaim::Kind>, 10> kKinds{
+  constexpr std::array<std::pair<std::string_view, SourceClaim::Kind>, 12> kKinds{
       {{"list", kList},
        {"adopt", kList},
+       {"share", kShare},
+       {"import", kImport},
        {"drop", kDrop},
        {"doubt", kDoubt},
        {"release", kRelease},

@@ -60,7 +60,7 @@ std::vector<loads::SourceNumber> LedgerDraft::take_sources(const Batch& batch,
     }
     number = sources.number_of(claim.source);
     if (!mark_) throw InputError("the feed is about to gain the field for marks. Try again");
-    if (claim.kind == kList && sources[number].is_retired)
+    if (claim.lists() && sources[number].is_retired)
       throw InputError("the source " + in_quotes(claim.source) + " is retired");
     if (claim.kind == kDrop || claim.kind == kDoubt) check_room_for_marks(claim.keys);
   }
@@ -104,7 +104,7 @@ std::vector<CommandResult> LedgerDraft::plan(const Batch& batch, store::Planner&
   for (std::size_t at = 0; at < numbers.size(); ++at) {
     const SourceClaim& claim = batch.claims[at];
     for (const std::string& key : claim.keys)
-      claim.kind == kList ? list(numbers[at], key, claim) : drop(numbers[at], key, claim.kind);
+      claim.lists() ? list(numbers[at], key, claim) : drop(numbers[at], key, claim.kind);
   }
   plan_consequences(planner);
   return results;
@@ -159,8 +159,18 @@ void LedgerDraft::list(loads::SourceNumber source, const std::string& key, const
   Listers listers = is_marked ? Listers() : before.listers;
   for (const SeriesId series : claim.adopted) std::erase(listers, series);
   listers = sources_.value().resolve(listers);
-  std::erase_if(listers, [&](SeriesId id) { return id == loads::kExportSeries || is_of_source(id, source); });
-  listers.push_back(Membership{.source = source, .is_loaded = claim.of_any_publisher}.id());
+  if (claim.kind != SourceClaim::Kind::kImport) {
+    // Whoever left the key to somebody else has no more say in it.
+    std::erase_if(listers, [&](SeriesId id) {
+      return id == loads::kExportSeries || is_of_source(id, source) ||
+             Membership::of(id).value_or(Membership()).is_spared;
+    });
+    // A limited publisher may be loading just its own keys, through a source that it shares.
+    const bool is_loaded = claim.of_any_publisher || claim.kind == SourceClaim::Kind::kShare;
+    listers.push_back(Membership{.source = source, .is_loaded = is_loaded}.id());
+  } else if (listers.empty()) {
+    listers = {loads::kExportSeries};
+  }
   changed_[loads::key_hash(key)] = {true, std::move(listers)};
   // Any other value in that field is a publisher's.
   if (is_marked) set_mark(key, std::nullopt);
@@ -177,6 +187,11 @@ void LedgerDraft::drop(loads::SourceNumber source, const std::string& key, Sourc
   if (!before.listed || std::erase_if(others, is_own) == 0 || (kind == kRelease && marked)) return;
   Standing& now = changed_[loads::key_hash(key)] = {true, others};
   if (kind == kRelease) return now.listers.push_back(Membership{.source = source, .is_spared = true}.id());
+  // A source that has it only from its first file must now take its absence for a delisting too.
+  for (SeriesId& id : now.listers) {
+    if (const std::optional<Membership> other = Membership::of(id))
+      id = Membership{.source = other->source, .is_loaded = true}.id();
+  }
   if (!others.empty()) return;
   const bool is_spared = kind == kDoubt || (kind == kDrop && marked && marked->is_spared);
   now = {kind != kDelete,

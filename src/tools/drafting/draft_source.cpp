@@ -330,6 +330,7 @@ DraftedSource draft_for_export(const importer::InputFile& file, const Schema& sc
   options.header_line = 1;
   options.footer_rows = 0;
   DraftedSource draft = SourceDrafter(file, schema, options, earlier).run(terms);
+  importer::admit_any_value(draft.source, schema);
   if (keeps_options) draft.import = schema.import;
   return draft;
 }

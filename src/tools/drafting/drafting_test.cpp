@@ -509,6 +509,12 @@ TEST_F(Draft, KeepsAnExportedTextThatLooksLikeAFormula) {
   EXPECT_THAT(created("symbol,name,present\nA,\"=\"\"007\"\"\",1\n"), HasSubstr("=\"007\""));
 }
 
+TEST_F(Draft, DoubtsNoValueOfAnExport) {
+  drafted("symbol,name,at\nA,x,2025-02-25\n");
+  EXPECT_THAT(created("symbol,name,at,present\nA,1.2E+10,5,1\nB,\"a,b\nc,d,e,f\",,1\n"),
+              AllOf(testing::StartsWith("A '1.2E+10'"), HasSubstr("c,d,e,f")));
+}
+
 TEST_F(Draft, ReadsAnExportAsItWasWritten) {
   drafted("symbol,last\nA,1.5\n");
   EXPECT_EQ(created("symbol,last,present\nA,2.5,1\n"), "A 2.5");

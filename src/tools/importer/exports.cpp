@@ -15,7 +15,7 @@ bool ends_like_export(const Source& source) {
 bool is_source_of_export(const Source& source) {
   const auto is_plain = [](const SourceColumn& column) {
     return (column.field.empty() || column.field == column.header) && column.no_value.empty() &&
-           column.date_formats.empty();
+           std::ranges::count(column.date_formats, "nanoseconds") == std::ssize(column.date_formats);
   };
   return (ends_like_export(source) ||
           std::ranges::count(source.columns, kDropMarkName, &SourceColumn::field) > 0) &&
@@ -26,6 +26,14 @@ bool is_source_of_export(const Source& source) {
 bool has_exports_key(const Source& source) {
   return ends_like_export(source) && source.columns.front().header == "key" &&
          source.columns.front().field.empty();
+}
+
+void admit_any_value(Source& source, const Schema& schema) {
+  for (SourceColumn& column : source.columns) {
+    const FieldType type = schema.fields[schema.find(column.field).value_or(kKeyField)].type;
+    column.exponents = column.line_breaks = is_textual(type);
+    if (type == FieldType::kTimestamp && column.date_formats.empty()) column.date_formats = {"nanoseconds"};
+  }
 }
 
 void check_not_missing_from_export(const Source& source, const csv::TableRow& row) {

@@ -12,6 +12,8 @@ bool ends_like_export(const Source& source);
 bool is_source_of_export(const Source& source);
 /// Whether it ends like an export, and starts with the name that the key has in an export of some fields.
 bool has_exports_key(const Source& source);
+/// Lets its columns have whatever their fields can hold.
+void admit_any_value(Source& source, const Schema& schema);
 /// Throws InputError for the row of a key whose record the terminal did not have.
 void check_not_missing_from_export(const Source& source, const csv::TableRow& row);
 

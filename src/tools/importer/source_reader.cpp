@@ -232,9 +232,7 @@ Source correction_source(const InputFile& file, const Schema& schema, const Impo
     if (header == nullptr) throw InputError("it has no header");
     Source source = source_of_header(*header, schema, options);
     if (is_export(file, schema)) {
-      for (SourceColumn& column : source.columns)
-        column.exponents = column.line_breaks =
-            is_textual(schema.fields[schema.find(column.field).value_or(kKeyField)].type);
+      admit_any_value(source, schema);
     } else if (!options.alone) {
       add_remembered_meanings(source, saved_in(schema).options);
     }

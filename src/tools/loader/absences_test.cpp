@@ -51,6 +51,26 @@ TEST_F(FirstFile, ThatProviderMayRollThemThroughTheSameSource) {
   EXPECT_EQ(night("FX:C"), "EQ:AA FX:A* FX:B* FX:C");
 }
 
+TEST_F(FirstFile, OrThroughItsOwnWhicheverRollsFirst) {
+  feed.declare(closes_source("rates"));
+  for (const bool is_released : {false, true}) {
+    feed.commit({{"HDEL", "FX:A", "dropped_on"}});
+    feed.give_to_series({loads::Membership().id()}, {"FX:A"});
+    feed.others = {{{"FX:"}}};
+    if (is_released) feed.roll(closes_of("EQ:AA"), "main");
+    feed.roll(closes_of("FX:A"), "rates");
+    feed.roll(closes_of(""), "rates");
+    EXPECT_EQ(after_rolls("EQ:AA"), "EQ:AA FX:A*") << is_released;
+  }
+}
+
+TEST_F(FirstFile, ALimitedLoaderMarksWhatItListedUnderAStreamsPrefix) {
+  feed.account.key_prefixes = {"EQ:"};
+  feed.others = {{{"EQ:B"}}, {{"EQ:C"}}};
+  feed.roll(closes_of("EQ:AA EQ:BB EQ:CC"));
+  EXPECT_EQ(after_rolls("EQ:AA"), "EQ:AA EQ:BB* EQ:CC* FX:A");
+}
+
 TEST_F(FirstFile, TheyAreOnlyMarkedIfItMayNoLongerListKeys) {
   feed.others = {{{"FX:"}, false}};
   feed.roll(closes_of("EQ:AA"));
@@ -115,8 +135,8 @@ TEST_F(RebuiltFeed, TakesNoLoadOfAnExportForAListing) {
   feed.declare(R"(name = "copy"
       key = { columns = ["symbol"] }
       columns = [{ header = "symbol" }, { header = "dropped_on", field = "dropped_on" }])");
-  feed.load("symbol,dropped_on\nEQ:BB,20250225\nFX:A,\nGONE,20250101\n");
-  EXPECT_EQ(after_rolls("EQ:AA"), "EQ:AA EQ:BB*");
+  feed.load("symbol,dropped_on\nEQ:BB,20250225\nFX:A,\nGONE,20250101\nNEW,\n");
+  EXPECT_EQ(after_rolls("EQ:AA"), "EQ:AA EQ:BB* NEW*");
 }
 
 }  // namespace

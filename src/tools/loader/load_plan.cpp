@@ -21,6 +21,8 @@ constexpr std::size_t kMostClaimsInBatch = resp::kMaxLoadCommands / 4;
 
 std::string_view verb_of(SourceClaim::Kind kind) {
   if (kind == SourceClaim::Kind::kList) return "LIST";
+  if (kind == SourceClaim::Kind::kShare) return "SHARE";
+  if (kind == SourceClaim::Kind::kImport) return "IMPORT";
   if (kind == SourceClaim::Kind::kDoubt) return "DOUBT";
   if (kind == SourceClaim::Kind::kRelease) return "RELEASE";
   return kind == SourceClaim::Kind::kDrop ? "DROP" : "DELETE";
@@ -72,7 +74,7 @@ void BatchText::add_step(std::size_t step) {
   for (const FieldIndex field : file_.fields) add(field);
   ++commands_;
   writes_ = true;
-  if (write.lists) claim(SourceClaim::Kind::kList, plan_.source, file_.records.key(write.index));
+  if (write.lists) claim(plan_.listing, plan_.source, file_.records.key(write.index));
 }
 
 void BatchText::claim(SourceClaim::Kind kind, std::string_view source, std::string_view key,

@@ -71,7 +71,8 @@ struct KeyToClaim {
 };
 
 struct LoadPlan {
-  std::string source;  ///< Empty if the writes must list no key.
+  std::string source;                                    ///< Empty if the writes must list no key.
+  SourceClaim::Kind listing = SourceClaim::Kind::kList;  ///< kImport for an export.
   std::vector<std::string>
       declaration;  ///< The words of a KESTREL.LOAD that goes with the first batch, if any.
   std::vector<RecordToWrite> writes;

@@ -7,6 +7,7 @@
 
 #include "base/record/drop_mark.h"
 #include "base/record/text.h"
+#include "tools/importer/exports.h"
 #include "tools/loader/absences.h"
 #include "tools/loader/common_factors.h"
 #include "tools/loader/last_row.h"
@@ -61,7 +62,7 @@ class WritePlanner {
       : file_(file), feed_(feed), plan_(plan) {}
 
   void run(std::span<const std::string_view> keys, const LoadRules& rules) {
-    if (feed_.may_roll("")) first_keys_ = first_keys_under_prefixes(keys, feed_);
+    if (!is_export()) first_keys_ = first_keys_under_prefixes(keys, feed_);
     std::vector<FieldIndex> fields = file_.content.fields;
     if (file_.lists()) fields.push_back(mark_field(feed_));
     feed_.records.read(keys, fields, [&](std::size_t index, const std::optional<Row>& live) {
@@ -83,6 +84,8 @@ class WritePlanner {
   }
 
  private:
+  [[nodiscard]] bool is_export() const { return plan_.listing == ClaimKind::kImport; }
+
   void compare(std::size_t index, const std::optional<Row>& live) {
     const std::string_view key = file_.content.records.key(index);
     LoadSummary& summary = plan_.summary;
@@ -99,9 +102,9 @@ class WritePlanner {
         may_list ? feed_.membership(key, file_.number.value()) : std::nullopt;
     const bool unmarks = may_list && live && member && member->dropped;
     // An export has everybody's keys.
-    const bool lists = may_list && (!live || (!member && !file_.exported_mark) || unmarks);
-    if (!lists && member && !member->is_loaded && std::ranges::binary_search(first_keys_, key))
-      plan_.claims.push_back({ClaimKind::kList, plan_.source, std::string(key)});
+    const bool lists = may_list && (!live || (!member && !is_export()) || unmarks);
+    if (may_list && !(member && member->is_loaded) && std::ranges::binary_search(first_keys_, key))
+      plan_.claims.push_back({ClaimKind::kShare, plan_.source, std::string(key)});
     if (air_bytes == 0 && !lists) {
       ++summary.unchanged;
       return;
@@ -296,6 +299,7 @@ LoadPlan plan_load(const SourcedFile& file, const LoadRules& rules, const FeedVi
   for (std::size_t index = 0; index < file.content.records.size(); ++index)
     keys.push_back(file.content.records.key(index));
   LoadPlan plan{.source = file.lists() ? file.source.name : ""};
+  if (file.exported_mark || importer::is_source_of_export(file.source)) plan.listing = ClaimKind::kImport;
   WritePlanner(file, feed, plan).run(keys, rules);
   plan.confirms_values = plan.writes.empty() && plan.summary.unchanged > 0;
   if (!file.number && plan.summary.unknown.count > 0) {
