@@ -19,17 +19,18 @@ had only two acts: to leave a key unmarked, or to mark it and later delete it.
 | After a rebuild, such dates ended the grace, and one short file deleted six records of nine. | `create` takes them only with `--keep-marks`. | `test_a_new_feed_has_no_field_of_its_own_under_the_marks_name` |
 
 **What failed on the way.** Kept keys at first left the source altogether. Where their publisher rolled them through the same source, its delistings then went unmarked.
-A model tester found four more faults in the fix.
+A model tester found five more faults in the fix.
 
 | How it showed | What happens now | Test |
 |---|---|---|
 | Two sources each left a delisted key to the other. | A source that lists a kept key takes it over. One that drops a shared key records that files have had it. | `FirstFile.OrThroughItsOwnWhicheverRollsFirst` |
 | A limited loader never marked its last keys under a stream's prefix. | Each loader records the prefixes of others that it uses. | `FirstFile.ALimitedLoaderMarksWhatItListedUnderAStreamsPrefix` |
 | After a second rebuild, a roll deleted a doubtful key. | An export's marked keys are doubtful too. | `test_the_keys_of_an_export_stay_and_a_deleted_one_needs_room_for_its_mark` |
+| One source's `deletes` row deleted another's key of an export. | It is doubtful. | `RebuiltFeed.OnlyMarksOneThatARowNamesAsDeleted` |
 | The new keys of a loaded export became its source's. | They join the export's series. | `RebuiltFeed.TakesNoLoadOfAnExportForAListing` |
 
 **Cost.** While any key is marked, each write costs the sequencer a hash and a short search, which was not timed. A marked or retired key takes 8 more bytes. Doubtful keys stay
-until `source purge`. After a rebuild, the first roll marks programs' keys, until they clear the mark.
+until `source purge` names them. After a rebuild, the first roll marks programs' keys, until they clear the mark.
 
 **What is left.** A file that wrongly lacks a key is byte for byte one that delists it. So the key goes after a whole grace with no write, or at once with `grace_days = 0`.
 A user's date that the `create` of 0.5.0 read is stored exactly as a mark is. An export whose last two columns were cut off passes for a provider's file.

@@ -41,7 +41,7 @@ def test_the_keys_of_an_export_stay_and_a_deleted_one_needs_room_for_its_mark(ma
     )
     roll(feed, tmp_path)
     assert feed.redis().hget("EQ:B", "dropped_on") == "20250225"
-    kestrel("source", "purge", "main", "--config", feed.servers[0].config)
+    kestrel("source", "purge", "main", "--keys", "-", "--config", feed.servers[0].config, input="EQ:B\n")
     with pytest.raises(redis.ResponseError, match="no room for its mark"):
         feed.redis().hset("EQ:B", "note", "n" * 16_380)
     assert list(feed.redis().scan_iter()) == ["EQ:A", "FX:A"]

@@ -182,7 +182,7 @@ void LedgerDraft::drop(loads::SourceNumber source, const std::string& key, Sourc
   const std::optional<Membership> marked = Membership::drop_in(before.listers);
   Listers others = sources_.value().resolve(before.listers);
   const auto is_own = [&](SeriesId id) {
-    return is_of_source(id, source) || (id == loads::kExportSeries && (kind == kDoubt || kind == kDelete));
+    return is_of_source(id, source) || (id == loads::kExportSeries && kind == kDoubt);
   };
   if (!before.listed || std::erase_if(others, is_own) == 0 || (kind == kRelease && marked)) return;
   Standing& now = changed_[loads::key_hash(key)] = {true, others};

@@ -214,8 +214,11 @@ DraftedRules draft_valuation(const importer::InputFile& file, const importer::So
     for (RuleColumns* columns : {&prices, &currencies, &multipliers}) {
       for (RuleColumn& column : *columns) column.add(row, source.decimal_mark.value_or('.'));
     }
-    if (!currencies.empty() && prices.front().numbers.size() > priced)
-      pounds.add(row, csv::trimmed(currencies.front().reader.filled(row)), prices.front().numbers.back());
+    if (prices.front().numbers.size() > priced)
+      pounds.add(
+          row,
+          currencies.empty() ? std::string_view(named) : csv::trimmed(currencies.front().reader.filled(row)),
+          prices.front().numbers.back());
   });
   nlohmann::ordered_json rules = {{"price", nlohmann::json::array()},
                                   {"no_value", nlohmann::ordered_json::array({"0"})}};

@@ -441,6 +441,7 @@ TEST_F(Draft, TakesNoPenceForPounds) {
   for (const char* rows : {"VOD,70.5,GBP\n", "VOD.L,70.5,GBP\nIBM,200,USD\n"})
     EXPECT_EQ(rules_for(header + rows), "") << rows;
   EXPECT_THAT(notes, HasSubstr("may be pence"));
+  EXPECT_EQ(rules_for("symbol,Price (GBP)\nVOD.L,70.5\n"), "");
   EXPECT_EQ(rules_for("symbol,Price (GBP)\n,GBp\nAAA,1050\nBBB,5\n"), "");
   for (const char* rows : {"VOD.L,0.7,GBP\nBP.L,4.5,GBP\nAZN.L,120,GBP\n", "VOD.L,70.5,GBX\nVUSA.L,90,GBP\n"})
     EXPECT_NE(rules_for(header + rows), "") << rows;
@@ -461,7 +462,7 @@ TEST_F(Draft, AsksAboutAPriceThatLiesApartAndRepeatsOrIsAllNines) {
     EXPECT_NE(rules_for(start + rows), "") << rows;
 }
 
-TEST_F(Draft, DeclaresDecimalsSoThatARoundedFileIsRefused) {
+TEST_F(Draft, DeclaresTheDecimalsThatManyNumbersUse) {
   const auto file = [](double first, int decimals, int rows = 30) {
     std::string text = "symbol,last\n";
     for (int row = 0; row < rows; ++row)
@@ -469,12 +470,12 @@ TEST_F(Draft, DeclaresDecimalsSoThatARoundedFileIsRefused) {
     return text;
   };
   drafted(file(1, 4));
-  EXPECT_THAT(read(file(1.1, 2)), HasSubstr("may have rounded"));
-  EXPECT_THAT(read(file(1.1, 2), {.trusted = true}), testing::StartsWith("S0 1.1000"));
-  EXPECT_THAT(read(file(1.1, 2, 5)), testing::StartsWith("S0 1.1000"));
-  EXPECT_THAT(read(file(1.1, 4)), testing::StartsWith("S0 1.1000"));
+  EXPECT_EQ(source.columns[1].decimals, 4);
   const importer::Source earlier = source;
-  EXPECT_THAT(created(file(1.1, 2), {}, &earlier), testing::StartsWith("S0 1.1000"));
+  created(file(1.1, 2), {}, &earlier);
+  EXPECT_EQ(source.columns[1].decimals, 2);
+  created(file(1, 4, 5));
+  EXPECT_EQ(source.columns[1].decimals, 0);
 }
 
 TEST_F(Draft, KeepsAProvidersSpellingsForItsFilesAlone) {
@@ -482,6 +483,8 @@ TEST_F(Draft, KeepsAProvidersSpellingsForItsFilesAlone) {
   schema = with_drop_mark(schema);
   EXPECT_THAT(created("symbol,last\nA,1.250\n"), HasSubstr("--decimal-mark"));
   EXPECT_EQ(created("symbol,last,present\nA,1.250,1\nTotal,0.000,1\n"), "A 1.250  / Total 0.000 ");
+  EXPECT_EQ(created("symbol,last,old,dropped_on,present\nA,0.000,x,,1\n", {.ignored_columns = {"old"}}),
+            "A 0.000 ");
   const importer::Source earlier = source;
   EXPECT_EQ(created("symbol;last\nA;1,250\nB;0\n", {}, &earlier), "A 1.250  / B  ");
 }

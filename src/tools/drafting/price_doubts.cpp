@@ -20,7 +20,8 @@ constexpr double kLeastHighMark = 999;
 PoundPrices::PoundPrices(const Field& price) : least_high_(kHighInPounds * std::pow(10, price.scale)) {}
 
 void PoundPrices::add(const csv::TableRow& row, std::string_view currency, std::int64_t price) {
-  static const RE2 kLondon(R"(.+\.L|.+ LN( Equity)?|(LSE|XLON|LON)(:.+)?|(?i:London.*)|GB\w{9}\d)");
+  static const RE2 kLondon(R"(.+\.L|.+ LN( Equity)?|(LSE|XLON|LON|LN)(:.+)?|(?i:London.*)|GB\w{9}\d)");
+  if (currency == "gbp") currency = "GBP";
   names_pence_ = names_pence_ || currency == "GBX" || currency == "GBp";
   has_other_currency_ = has_other_currency_ || currency != "GBP";
   if (currency != "GBP") return;

@@ -17,8 +17,9 @@ bool is_source_of_export(const Source& source) {
     return (column.field.empty() || column.field == column.header) && column.no_value.empty() &&
            std::ranges::count(column.date_formats, "nanoseconds") == std::ssize(column.date_formats);
   };
-  return (ends_like_export(source) ||
-          std::ranges::count(source.columns, kDropMarkName, &SourceColumn::field) > 0) &&
+  const bool has_marks = std::ranges::count(source.columns, kDropMarkName, &SourceColumn::header) > 0;
+  if (has_marks && ends_like_export(source)) return true;
+  return (has_marks || ends_like_export(source)) &&
          std::ranges::count(source.columns, "", &SourceColumn::field) <= 2 && source.separator == ',' &&
          source.utc_offset.empty() && !source.decimal_mark && std::ranges::all_of(source.columns, is_plain);
 }

@@ -190,18 +190,15 @@ void RecordMaker::absorb(const RecordMaker& later) {
   rows_ += later.rows_;
 }
 
-void RecordMaker::check_decimals() const {
+std::map<FieldIndex, std::size_t> RecordMaker::too_few_decimals() const {
+  std::map<FieldIndex, std::size_t> most;
   for (const SourceColumn& column : source_.columns) {
     const std::optional<FieldIndex> field = schema_.find(column.field);
-    if (!field || decimals_[*field].numbers < kNumbersThatShowDecimals ||
-        decimals_[*field].most >= column.decimals)
-      continue;
-    throw InputError(
-        fmt::format("no number of {} has over {} decimals, and the source has {}, so a spreadsheet may have "
-                    "rounded them. If "
-                    "they are right, give --trust-file, or draft the source again",
-                    in_quotes(column.field), decimals_[*field].most, column.decimals));
+    if (field && decimals_[*field].numbers >= kNumbersThatShowDecimals &&
+        decimals_[*field].most < column.decimals)
+      most[*field] = decimals_[*field].most;
   }
+  return most;
 }
 
 void RecordMaker::check_decimal_mark(char separator) const {

@@ -3,6 +3,8 @@
 
 #include <re2/re2.h>
 
+#include <map>
+
 #include "tools/importer/column_reader.h"
 #include "tools/importer/number_cell.h"
 
@@ -35,8 +37,8 @@ class RecordMaker {
 
   /// After the last row. Refuses a number such as 1.234 unless something shows what its mark means.
   void check_decimal_mark(char separator) const;
-  /// Refuses a column of many numbers, none of which has its declared decimals.
-  void check_decimals() const;
+  /// See FileRecords.
+  [[nodiscard]] std::map<FieldIndex, std::size_t> too_few_decimals() const;
   /// Refuses rows that are wider than their header, unless there are enough to show that as a habit.
   void check_against_header(std::size_t header_width) const;
   /// For a file that ends within its last row. Refuses a last cell that is shorter than all above it.

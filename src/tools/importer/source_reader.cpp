@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "base/csv/column_name.h"
+#include "base/record/drop_mark.h"
 #include "base/record/text.h"
 #include "tools/importer/exports.h"
 #include "tools/importer/problem_list.h"
@@ -130,10 +131,10 @@ std::vector<std::uint64_t> read_rows(const InputFile& file, Source source, const
   table.finish();
   if (!options.decimal_mark) maker.check_decimal_mark(table.separator());
   if (!options.trusted) maker.check_quotes();
-  if (!options.trusted) maker.check_decimals();
   if (!options.trusted) maker.check_against_header(table.header_width());
   if (!options.trusted && table.ends_within_row()) maker.check_last_cell();
   read.fields = maker.fields();
+  read.too_few_decimals = maker.too_few_decimals();
   if (table.ends_within_row()) read.unended_field = schema.find(source.columns.back().field);
   read.is_wider_than_header = maker.width() > table.header_width();
   read.left_out = table.lines_between();
@@ -245,7 +246,9 @@ bool is_export(const InputFile& file, const Schema& schema) {
   try {
     csv::RowReader rows(file.text(""), ',');
     const csv::TableRow* header = rows.next();
-    return header != nullptr && !std::ranges::equal(header->cells, saved_in(schema).header) &&
+    if (header == nullptr || std::ranges::equal(header->cells, saved_in(schema).header)) return false;
+    // A rebuild may rename its fields, or leave some out.
+    return (header->cells.back() == "present" && std::ranges::count(header->cells, kDropMarkName) > 0) ||
            is_source_of_export(source_of_header(*header, schema, {}));
   } catch (const InputError&) {
     return false;

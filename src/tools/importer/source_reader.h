@@ -1,6 +1,7 @@
 // Reads a file as its source declares it. Nothing here knows a word or guesses.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "tools/importer/input_file.h"
@@ -20,6 +21,8 @@ struct FileRecords {
   std::vector<std::string> notes;  ///< For the person who runs the import.
   std::optional<FieldIndex> unended_field;  ///< That of the last row's last cell, if no line break follows.
   bool is_wider_than_header = false;
+  /// The most decimals in each column of many numbers, if the source declares more.
+  std::map<FieldIndex, std::size_t> too_few_decimals;
 };
 
 /// How the lines above the table, the header or the first row's width differ from the source's. None if they

@@ -78,7 +78,8 @@ TEST_F(FirstFile, TheyAreOnlyMarkedIfItMayNoLongerListKeys) {
   feed.pass_days(1);
   feed.commit({{"HSET", "FX:A", "bid", "1"}});
   EXPECT_EQ(after_rolls("EQ:AA"), "EQ:AA FX:A*");
-  feed.send(plan_purge(0, std::nullopt, feed.view()));
+  EXPECT_EQ(plan_purge(0, std::nullopt, feed.view()).size(), 0);
+  feed.send(plan_purge(0, std::vector<std::string>{"FX:A"}, feed.view()));
   EXPECT_EQ(feed.listing(), "EQ:AA");
 }
 
@@ -123,6 +124,16 @@ TEST_F(RebuiltFeed, LeavesAKeyToTheSourceThatLoadedIt) {
   feed.declare(closes_source("rates"));
   feed.load(closes_of("FX:A"), "rates");
   EXPECT_EQ(after_rolls("EQ:AA EQ:BB"), "EQ:AA EQ:BB FX:A");
+}
+
+TEST_F(RebuiltFeed, OnlyMarksOneThatARowNamesAsDeleted) {
+  feed.declare(R"(name = "events"
+      deletes = { column = "Action", cell = "D" }
+      key = { columns = ["Symbol"] }
+      columns = [{ header = "Symbol" }, { header = "Action" }])");
+  feed.load("Symbol,Action\nFX:A,D\n");
+  feed.load("Symbol,Action\nFX:A,D\n");
+  EXPECT_EQ(feed.listing(), "EQ:AA EQ:BB FX:A*");
 }
 
 TEST_F(RebuiltFeed, GivesItsKeysToASourceThatAdoptsThem) {

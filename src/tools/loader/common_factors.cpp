@@ -1,6 +1,7 @@
 #include "tools/loader/common_factors.h"
 
 #include <fmt/format.h>
+#include <re2/re2.h>
 
 #include <algorithm>
 #include <cmath>
@@ -27,9 +28,12 @@ constexpr std::size_t kCommonPercent = 85;
 
 CommonFactors::CommonFactors(const Schema& schema, const importer::FileRecords& file)
     : schema_(schema), file_(file) {
+  static const RE2 kPriceName("(?i)(px.?)?(last|close|bid|ask|mid|settle(ment)?|nav)|.*(price?|px|kurs)");
   const std::vector<bool> is_price = importer::price_flags(schema);
   for (const FieldIndex field : file.fields) {
-    if (schema.fields[field].type != FieldType::kTimestamp && (is_price[field] || schema.valuation.empty()))
+    if (schema.fields[field].type != FieldType::kTimestamp &&
+        (is_price[field] ||
+         (schema.valuation.empty() && RE2::FullMatch(schema.fields[field].name, kPriceName))))
       columns_.try_emplace(field);
   }
 }

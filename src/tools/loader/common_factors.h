@@ -9,8 +9,8 @@ namespace kestrel::loader {
 
 class CommonFactors {
  public:
-  /// Both must outlive it. It watches the prices of the schema's valuation, or every number if there are
-  /// none.
+  /// Both must outlive it. It watches the prices of the schema's valuation, or else the fields named like
+  /// one.
   CommonFactors(const Schema& schema, const importer::FileRecords& file);
 
   /// For the file's record of that index.

@@ -58,11 +58,10 @@ void LastRow::add(std::size_t index, const std::optional<Row>& live) {
       ++column.labels;
       if (live && has_value((*live)[at]) && !is_written_as_label((*live)[at])) column.new_label = index;
     }
-    if (const auto* number = std::get_if<std::int64_t>(&given)) {
-      column.sum += static_cast<double>(*number);
-      if (!column.first) column.first = *number;
-      column.varies = column.varies || column.first != *number;
-    }
+    if (const auto* number = std::get_if<std::int64_t>(&given)) column.sum += static_cast<double>(*number);
+    if (given == column.latest) continue;
+    column.latest = given;
+    ++column.runs;
   }
 }
 
@@ -80,11 +79,14 @@ bool LastRow::is_trailer() const {
     const Value& given = row[file_.fields[at]];
     if (live_ && (*live_)[at] == given) continue;
     gaps += !has_value(given) && column.filled == others ? 1 : 0;
-    counts = counts || counts_records(format_value(schema_.fields[file_.fields[at]], given), others);
+    const auto rows = static_cast<double>(others);
+    const bool numbers_rows = std::abs(2 * column.sum - rows * rows) <= rows;
+    counts = counts ||
+             (!numbers_rows && counts_records(format_value(schema_.fields[file_.fields[at]], given), others));
     renames = renames || (live_ && has_value(given) && std::holds_alternative<std::string>((*live_)[at]) &&
-                          10 * column.changed < others);
+                          2 * column.runs > others && 10 * column.changed < others);
     labels = labels || (is_written_as_label(given) && column.labels == 0);
-    if (const auto* number = std::get_if<std::int64_t>(&given); number != nullptr && column.varies) {
+    if (const auto* number = std::get_if<std::int64_t>(&given); number != nullptr && column.runs > 1) {
       const auto is_near = [&](double other) { return std::abs(static_cast<double>(*number) - other) < 1; };
       sums += std::abs(static_cast<double>(*number)) >= 100 &&
                       (is_near(column.sum) || is_near(column.sum / static_cast<double>(column.filled)))
@@ -94,7 +96,6 @@ bool LastRow::is_trailer() const {
   }
   if (others > 1 && gaps + sums > 0 && RE2::FullMatch(std::string(file_.records.key(index_)), kLabel))
     return true;
-  if (others > 2 && !live_ && gaps > 1 && gaps == columns_.size()) return true;
   return others >= kRecordsThatShowAHabit &&
          (sums > 1 || (gaps > 0 && (counts || renames || sums > 0)) || (renames && labels));
 }
@@ -102,9 +103,10 @@ bool LastRow::is_trailer() const {
 bool LastRow::is_cut() const {
   const auto at =
       static_cast<std::size_t>(std::ranges::find(file_.fields, file_.unended_field) - file_.fields.begin());
-  return live_ && at < columns_.size() && file_.records.size() > kRecordsThatShowAHabit &&
+  return live_ && at < columns_.size() && schema_.fields[file_.fields[at]].type == FieldType::kInt &&
+         file_.records.size() > kRecordsThatShowAHabit &&
          has_lost_a_digit((*live_)[at], file_.records.row(index_)[file_.fields[at]]) &&
-         10 * columns_[at].shrunk < file_.records.size();
+         50 * columns_[at].shrunk < file_.records.size();
 }
 
 void LastRow::check() const {

@@ -25,8 +25,8 @@ class LastRow {
     std::size_t labels = 0;
     std::optional<std::size_t> new_label;  ///< A record that has one in place of the feed's other text.
     double sum = 0;
-    std::optional<std::int64_t> first;
-    bool varies = false;
+    Value latest;
+    std::size_t runs = 0;  ///< Of equal values. Names and prices have about one for each record.
   };
 
   [[nodiscard]] bool is_trailer() const;

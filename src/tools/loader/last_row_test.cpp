@@ -39,8 +39,16 @@ TEST_F(FilesEnd, ATrailerNeitherOverwritesARecordNorBecomesOne) {
 
 TEST_F(FilesEnd, ARecordMayBeRenamedOrNewOrHaveNoPrice) {
   for (const std::string row : {"END,Endeavour,901,700", "T,Tau plc,800,20", "T,Tau,,", "T,,800,6231",
-                                "NEW,New plc,,", "NEW,Fund: Growth,5,7"})
+                                "NEW,New plc,,", "NEW,,,", "NEW,Fund: Growth,5,7"})
     EXPECT_EQ(ending_with(row + "\n"), std::nullopt) << row;
+}
+
+TEST_F(FilesEnd, NeitherAStatusNorARowsNumberIsASign) {
+  std::string text = "Symbol,Name,Close,Lot\n";
+  for (int row = 1; row <= 20; ++row) text += fmt::format("S{0},Active,5{0},{0}\n", row);
+  feed.load(text + "Z,Active,,21\n");
+  feed.load(text + "Z,Active,7,21\n");
+  EXPECT_EQ(feed.load(text + "Z,Halted,,21\n").changed.count, 1);
 }
 
 TEST_F(FilesEnd, AWholeNumberThatWasCutIsNotStored) {

@@ -42,6 +42,11 @@ void Magnitudes::add(std::size_t index, FieldIndex field, const Value& live, con
     return;
   Column& column = columns_[field];
   ++column.compared;
+  if (const auto most = file_.too_few_decimals.find(field); most != file_.too_few_decimals.end()) {
+    std::int64_t step = 1;
+    for (std::size_t decimals = most->second; decimals < schema_.fields[field].scale; ++decimals) step *= 10;
+    if (*before % step != 0) ++column.finer;
+  }
   if (*before != *after) {
     ++column.changed;
     if (is_rounding(*before, *after)) ++(*after > *before ? column.rounded_up : column.rounded_down);
@@ -83,6 +88,13 @@ void Magnitudes::check() const {
                         fmt::format("all {} new values of {} are the feed's own, rounded as a spreadsheet "
                                     "would. If they are right, give --trust-file",
                                     column.changed, in_quotes(field.name)));
+    }
+    if (4 * column.finer > column.compared) {
+      throw LoadRefused(Objection::kRounded,
+                        fmt::format("no number of {} has over {} decimals, unlike its source's and the "
+                                    "feed's, so they may have been "
+                                    "rounded. If they are right, give --trust-file",
+                                    in_quotes(field.name), file_.too_few_decimals.at(index)));
     }
     for (const auto& [power, move] : column.moves) {
       if (!is_change_of_unit(column, power)) continue;

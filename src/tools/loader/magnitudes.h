@@ -36,6 +36,7 @@ class Magnitudes {
     std::size_t changed = 0;
     std::size_t rounded_up = 0;
     std::size_t rounded_down = 0;
+    std::size_t finer = 0;      ///< The feed's values with more decimals than any of the file's.
     std::map<int, Move> moves;  ///< By the power.
   };
 

@@ -265,8 +265,11 @@ void plan_named_deletes(const SourcedFile& file, const FeedView& feed, LoadPlan&
   const std::vector<std::string_view> keys(file.content.deletes.begin(), file.content.deletes.end());
   feed.records.read(keys, {}, [&](std::size_t index, const std::optional<Row>& values) {
     if (!values) return;
-    if (!may_drop(file.number.value(), keys[index], feed)) return plan.summary.kept.add(keys[index]);
-    plan_claim(ClaimKind::kDelete, file.source.name, keys[index], feed, plan);
+    const std::optional<loads::Membership> member = feed.membership(keys[index], file.number.value());
+    if (!may_drop(file.number.value(), keys[index], feed) || (member && member->is_spared))
+      return plan.summary.kept.add(keys[index]);
+    plan_claim(feed.is_exported(keys[index]) ? ClaimKind::kDoubt : ClaimKind::kDelete, file.source.name,
+               keys[index], feed, plan);
   });
 }
 
@@ -351,7 +354,10 @@ LoadPlan plan_purge(loads::SourceNumber source, const std::optional<std::vector<
   LoadSummary::Keys others;
   const std::vector<std::string_view> marked = marked_keys_of(source, wanted, feed);
   for (const std::string& key : wanted) {
-    if (std::ranges::binary_search(marked, std::string_view(key))) {
+    const bool is_marked = std::ranges::binary_search(marked, std::string_view(key));
+    if (is_marked && !keys && feed.membership(key, source).value().is_spared) {
+      plan.summary.kept.add(key);
+    } else if (is_marked) {
       plan_claim(ClaimKind::kDelete, name, key, feed, plan);
     } else if (keys) {
       (std::ranges::binary_search(live, key) ? others : plan.summary.unknown).add(key);

@@ -35,7 +35,7 @@ void guard_drops(const LoadPlan& plan, const LoadRules& rules);
 
 /// The source drops all of its keys.
 LoadPlan plan_retirement(loads::SourceNumber source, const FeedView& feed);
-/// Deletes the keys that the source has marked: those given, or else all.
+/// Deletes the keys that the source has marked: those given, or else all that are not spared.
 LoadPlan plan_purge(loads::SourceNumber source, const std::optional<std::vector<std::string>>& keys,
                     const FeedView& feed);
 

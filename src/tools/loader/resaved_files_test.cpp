@@ -94,9 +94,27 @@ TEST_F(Twins, AreRefusedOnceTheyHaveChangedPlaces) {
   EXPECT_EQ(load("A,13,12\nB,18,19\nC,32,33\nD,42,43\nE,48,49\nF,62,63\n"), std::nullopt);
 }
 
-TEST_F(Twins, AreBothEmptyInARemarkAtTheEnd) {
-  EXPECT_EQ(load("A,10,11\nB,20,21\nC,30,31\nPROVISIONAL,,\n"), Objection::kRemark);
-  EXPECT_EQ(load("A,10,11\nAA,,\nB,20,21\nC,30,31\n"), std::nullopt);
+TEST_F(Twins, MayBeChangesThatTheMarketReverses) {
+  EXPECT_EQ(load("A,3,-2\nB,9,-8\nC,3,-2\nD,4,-4\nE,4,-8\nF,6,-2\n"), std::nullopt);
+}
+
+TEST(DeclaredDecimals, RefuseAnotherDaysRoundedPricesButNoKeysThatAlwaysHadFewer) {
+  Schema schema = with_drop_mark(TestFeed::old_schema());
+  schema.fields[1] = {.name = "close", .type = FieldType::kDecimal, .scale = 4};
+  TestFeed feed(schema);
+  feed.declare(R"(name = "main"
+      key = { columns = ["Symbol"] }
+      columns = [{ header = "Symbol" }, { header = "Close", field = "close", decimals = 4 }])");
+  const auto load = [&](char prefix, double first, int decimals) {
+    std::string text = "Symbol,Close\n";
+    for (int row = 0; row < 30; ++row)
+      text += fmt::format("{}{},{:.{}f}\n", prefix, row, first + 0.0137 * row, decimals);
+    return objection_to([&] { feed.load(text); });
+  };
+  EXPECT_EQ(load('K', 1, 4), std::nullopt);
+  EXPECT_EQ(load('K', 1.02, 2), Objection::kRounded);
+  EXPECT_EQ(load('K', 1.02, 4), std::nullopt);
+  for (const double first : {150.0, 151.0}) EXPECT_EQ(load('Y', first, 2), std::nullopt);
 }
 
 }  // namespace

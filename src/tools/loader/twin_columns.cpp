@@ -50,6 +50,8 @@ void TwinColumns::add(std::size_t index, const Row& live) {
     const Value& right = row[file_.fields[pair.right]];
     if (!differ(left, right) || !differ(live[pair.left], live[pair.right])) continue;
     ++pair.compared;
+    for (const Value* value : {&left, &right, &live[pair.left], &live[pair.right]})
+      pair.has_negatives = pair.has_negatives || std::get<std::int64_t>(*value) < 0;
     if (left == live[pair.right] && right == live[pair.left]) ++pair.exchanged;
     const bool was_less = live[pair.left] < live[pair.right];
     if (was_less != (left < right)) ++pair.reversed[was_less ? 1 : 0];
@@ -63,7 +65,9 @@ void TwinColumns::check() const {
         (pair.compared >= kLeastAllReversed && std::ranges::max(pair.reversed) == pair.compared) ||
         (pair.compared >= kLeastMostReversed && is_most(pair.reversed[0] + pair.reversed[1]));
     // With no header, they may be an open and a close, which a market does reverse.
-    if (!(is_reversed && has_header_) && (pair.exchanged < 2 || !is_most(pair.exchanged))) continue;
+    if (!(is_reversed && has_header_ && !pair.has_negatives) &&
+        (pair.exchanged < 2 || !is_most(pair.exchanged)))
+      continue;
     throw LoadRefused(
         Objection::kUnsteady,
         fmt::format(

@@ -23,6 +23,7 @@ class TwinColumns {
     std::size_t right = 0;
     std::size_t compared = 0;  ///< The records in which they differ, in the feed and in the file.
     std::size_t exchanged = 0;
+    bool has_negatives = false;             ///< They may be changes, which a market does reverse.
     std::array<std::size_t, 2> reversed{};  ///< By whether the left was the less.
   };
 
