@@ -9,6 +9,8 @@ Foreign cash that had lost its quantity was counted at its converted value.
 
 **Fix.** Cash whose amount has another sign or unit is not valued. Nor is cash with only a value, beside a rate or in a column of another currency.
 
+A first try also doubted the yuan's `¥`, a peso's `$` and a dinar's three decimals.
+
 **Cost.** None on the ordinary files.
 
 **Test.** `Evidence.CashIsNotCountedInAnotherUnitThanItsAmountHas` and `ForeignCashIsNotWorthItsConvertedValue`.

@@ -178,6 +178,27 @@ TEST(Evidence, EachCurrencysTotalIsChecked) {
   EXPECT_EQ(download_total(layout, euros + total("EUR", 49)), "partial 50 EUR");
 }
 
+TEST(Evidence, AGrandTotalOfTwoCurrenciesIsCheckedAtTheirUsualRate) {
+  Desk desk;
+  const auto book = [](const std::string& dollars, int total) {
+    return fmt::format(
+        "Symbol,Qty,Value,Currency / {}EEE,40,200,EUR / Total EUR,,200,EUR / Grand total,,{},USD", dollars,
+        total);
+  };
+  ASSERT_EQ(desk.confirm(book("AAA,30,300,USD / Total USD,,300,USD / ", 520)), "300 USD; 200 EUR");
+  EXPECT_EQ(desk.value(book("AAA,300,3000,USD / Total USD,,3000,USD / ", 3220)), "3000 USD; 200 EUR");
+  EXPECT_EQ(desk.value(book("", 520)), "partial 200 EUR");
+}
+
+TEST(Evidence, CashMayHaveTheSignAndTheDecimalsOfItsOwnCurrency) {
+  for (const auto& [code, amount] :
+       {std::pair("CNY", "¥100"), {"CLP", "$100"}, {"EGP", "£100"}, {"KWD", "100.000"}}) {
+    EXPECT_EQ(Desk().confirm(fmt::format("Symbol,Qty,Value / AAA,1,10.00 / Cash {},,{}", code, amount),
+                             {{"line 3", fmt::format("cash {}", code)}}),
+              fmt::format("100 {}; 10 USD", code));
+  }
+}
+
 TEST(RowChoices, PassToNoOtherPortfolioOfTheSamePairs) {
   Desk desk{.file = {.aliases = {{"EUR/USD", "AAA"}, {"GBP/USD", "BBB"}}}};
   ASSERT_EQ(desk.confirm("Symbol,Qty / EUR/USD,30 / GBP/USD,5", {{"line 3", "minus"}}), "200 USD");

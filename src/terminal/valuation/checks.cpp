@@ -31,6 +31,14 @@ bool may_go_on(const Row& row, std::size_t column, char decimal_mark) {
   return false;
 }
 
+/// A sign may serve several currencies, and those of rare ones are not known.
+bool may_be_unit_of(const std::string& unit, const std::string& code) {
+  const std::string named = currency_of_mark(unit);
+  if (unit.empty() || currency_code(unit) == code || is_same_currency(named, code)) return true;
+  return (!is_currency(code) && (unit == "$" || unit == "£")) || (unit == "$" && code == "CLP") ||
+         (unit == "¥" && code.starts_with("CN"));
+}
+
 class Checker {
  public:
   Checker(const Sheet& sheet, const Layout& layout, Market& market, Reading& reading)
@@ -166,9 +174,7 @@ class Checker {
       const std::optional<Figure> figure = figure_in(row.cell(column), reading_.decimal_mark);
       if (!figure || (figure->amount != cash.quantity && -figure->amount != cash.quantity)) continue;
       columns.push_back(column);
-      if (!figure->unit.empty() && !is_same_currency(currency_of_mark(figure->unit), cash.key) &&
-          currency_code(figure->unit) != cash.key)
-        ++in_other_units;
+      if (!may_be_unit_of(figure->unit, cash.key)) ++in_other_units;
     }
     if (in_other_units > 0 && in_other_units == columns.size() && cash.quantity.sign() != 0)
       return "its amount has another currency or unit than the one that was chosen";
@@ -181,6 +187,7 @@ class Checker {
         return "a comma may have split its amount: quote it, or write it with its decimals";
     }
     if (columns.size() != 1 || has_rate || !has_odd_decimals(row.cell(columns[0]), columns[0])) return {};
+    if (reading_.shows_mark && !is_currency(cash.key)) return {};  // A dinar has three.
     if (reading_.shows_mark) return "its amount has three decimals, or is it thousands? Write it with two";
     if (layout_.decimal_mark == 0 || layout_.separator != sheet_.separator)
       reading_.news.push_back(

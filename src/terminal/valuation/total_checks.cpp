@@ -11,6 +11,11 @@ namespace {
 constexpr std::size_t kMostFailedTotals = 100;
 constexpr std::size_t kMostRatedRows = 2000;
 
+bool is_usual_rate(double rate, const std::string& from, const std::string& to) {
+  return is_currency(from) && is_currency(to) ? is_within(rate / rough_rate(from, to), kMostApartAlone)
+                                              : rate > 0;
+}
+
 class TotalChecker {
  public:
   TotalChecker(const Sheet& sheet, const Layout& layout, bool needs_rates, Reading& reading)
@@ -22,6 +27,7 @@ class TotalChecker {
       if (reading_.rows[index].effect != Effect::kTotal || restates_total(index) || sums_up_totals(index) ||
           total_holds(index))
         continue;
+      if (index > 0 && reading_.rows[index - 1].effect == Effect::kTotal && converts_rows(index)) continue;
       ++failed;
       reading_.rows[index].holding = reading_.holdings.size();
       reading_.holdings.push_back(
@@ -118,7 +124,25 @@ class TotalChecker {
     }
     const double total = rows[index - 1].value.value_or(0);
     return !from.empty() && !to.empty() && from != to && total != 0 &&
-           may_be_rate(rows[index].value.value_or(0) / total, from, to);
+           is_usual_rate(rows[index].value.value_or(0) / total, from, to);
+  }
+
+  /// Whether it is that of all the rows above, with those in other currencies at about their usual rates.
+  [[nodiscard]] bool converts_rows(std::size_t index) const {
+    const std::string currency = currency_of(index);
+    double rest = reading_.rows[index].value.value_or(0);
+    double foreign = 0;
+    bool has_own_total = false;
+    for (std::size_t above = 0; above < index && is_currency(currency); ++above) {
+      const RowReading& use = reading_.rows[above];
+      const std::string from = currency_of(above);
+      has_own_total = has_own_total || (use.effect == Effect::kTotal && from == currency);
+      if (use.effect == Effect::kTotal || !use.holding) continue;
+      if (from == currency) rest -= use.value.value_or(use.worth);
+      if (from != currency) foreign += use.value.value_or(use.worth) * rough_rate(from, currency);
+    }
+    // Without an earlier total in its currency, this may be that one.
+    return has_own_total && foreign != 0 && is_within(rest / foreign, kMostApartAlone);
   }
 
   /// Whether it sums up the last totals in its own currency.
