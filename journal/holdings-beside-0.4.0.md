@@ -17,3 +17,6 @@ first try, and 30 do now that a bare `S` beside `L`, and a date under `Sold on`,
 
 A real iShares file was valued in a feed of 490 of its shares, under Nasdaq's names of 2020. Comparing names raised 11 questions, and 3 once spacing
 was ignored and first words had to agree. One of those is another company, since Coterra has taken Contura's ticker.
+
+Layouts that 0.5.0 confirmed for 783 of the ordinary files were then read by today's code. Of those, 741 gave the same complete total, 42 raised a doubt, and none
+gave another complete total.
