@@ -6,6 +6,9 @@
 
 **Fix.** Such a program looks for a daemon's claim once a second. It then ends its terminal, and makes its open calls and watches again, attached. Its snapshots abort.
 
+**What failed on the way.** In a program with eight busy threads, two to four calls raised `Cancelled` at each change, since their last check asked the terminal that had
+ended. Such an answer now lapses, and is asked for again.
+
 **What is left.** A paused program still keeps the folder, and the daemon gives up after 10 s. If the daemon took it by force, the program could wake in the middle of a save, and put
 an older floor in place of the daemon's. It would also keep any unicast line. The packaged service has a folder of its own.
 

@@ -7,7 +7,7 @@
 **Cause.** The port was the process's own, and no client asked who had it.
 
 **Fix.** The package has a socket unit. systemd takes the port at boot, and the daemon serves a socket that it is passed if that is bound to its address. A command that is given
-`--daemon` asks the kernel who has the other end before it sends anything, and trusts the users that the libraries do.
+`--daemon` asks the kernel who has the other end before it sends anything, and trusts the users that the libraries do. On a kernel that names no socket's owner, it cannot check.
 
 **What no program can mend.** A daemon that is started by hand has nobody to hold its port before it starts. A browser then gets the same bytes from it as from a stranger who
 copies it, since the page too comes from that port, and refusing both leaves no page. Such a daemon needs `--tls-certificate`, or a socket unit of its own.

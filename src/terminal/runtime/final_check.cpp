@@ -19,9 +19,11 @@ Standing standing_at(const core::TerminalCore& core, const Stamp& stamp, Instant
 
 }  // namespace
 
-Standing OwnIssuer::standing(const Stamp& stamp) const {
+Standing OwnIssuer::standing(const Stamp& stamp) const try {
   return core_.use(
       [&](const core::TerminalCore& core, Instant now) { return standing_at(core, stamp, now); });
+} catch (const Cancelled& closed) {
+  return {Progress{Readiness::kStale, Cause::kNoTerminal, closed.what()}};
 }
 
 std::optional<Progress> final_check(SharedState& state, Stamp& stamp, const Taken& taken, bool aside) {

@@ -27,7 +27,7 @@ namespace runtime {
 
 /// Why an answer may not leave, if so.
 std::optional<Progress> lapse_of(const Stamp& stamp, const Standing& standing);
-/// The same at this moment, by the word of the terminal that gave it. Throws Cancelled if that is closed.
+/// The same at this moment, by the word of the terminal that gave it.
 std::optional<Progress> lapse_of(const Stamp& stamp);
 
 /// Whether one of the channels of a Basis is stale.

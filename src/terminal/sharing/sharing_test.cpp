@@ -262,6 +262,9 @@ TEST_F(Guests, AnAnswerLapsesWithAGapWithAgeAndWithItsTerminal) {
     EXPECT_TRUE(runtime::lapse_of(stamp));
   }
   const Stamp last = guest.read(moving_bids(), kPatience).stamp;
+  const Stamp hosts = host->read(moving_bids(), kPatience).stamp;
+  host->close();
+  EXPECT_TRUE(runtime::lapse_of(hosts));
   host.reset();
   EXPECT_TRUE(runtime::lapse_of(last));
 }
