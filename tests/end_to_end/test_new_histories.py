@@ -154,6 +154,14 @@ def test_a_rebuild_learns_from_the_disks_beside_an_outdated_root_key(make_feed, 
     assert "The air is encrypted" in kestrel(*rebuild, "--seats", current, "--confirm-numbers").stdout
 
 
+def test_a_rebuild_gives_no_seat_the_keys_of_a_channel_that_it_lacks(make_feed, tmp_path):
+    root = make_feed("--encrypted", "--channel", "options=K02").folder / "root.key"
+    listed = write_list(tmp_path, {1: "rest", 2: ""})
+    rebuild = *rebuilding(tmp_path, root), "--seats", listed, "--no-login"
+    assert "other channels' seats would read" in kestrel(*rebuild, check=False).stderr
+    kestrel(*rebuild, "--channel", "options=K02", "--channel", "bonds=K03")
+
+
 def test_a_restore_with_an_old_root_key_encrypts_on_the_operators_word_and_marks_it(make_feed, tmp_path):
     feed = make_feed()
     kestrel("backup", "--config", feed.servers[0].config, tmp_path / "backup")

@@ -46,7 +46,7 @@ def test_a_backup_from_before_a_rebuild_gives_no_seat_the_keys_that_it_moved(mak
     first = make_feed("--encrypted", "--channel", "options=K03")
     command(first.servers[0], "backup", tmp_path / "backup")
     first.kill()
-    listed = write_list(tmp_path, {1: "rest"})
+    listed = write_list(tmp_path, {3: "*"})
     feed = make_feed("--root", first.folder / "root.key", "--seats", listed, "--channel", "options=K02,K03")
     restore_beside_a_limited_seat(feed, tmp_path / "backup", tmp_path)
 

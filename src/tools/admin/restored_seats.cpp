@@ -25,13 +25,13 @@ void keep_used_numbers(const seats::SeatState& known, seats::SeatState& state) {
   state.table = std::make_shared<const std::vector<seats::SeatRow>>(std::move(rows));
 }
 
-/// The channels of `latest` that have or will have keys which air on a channel of another name in `restored`.
+/// The channels of `latest` that have or will have keys which `restored` airs on another of them.
 ChannelSet undone_channels(const ChannelTable& restored, const ChannelTable& latest) {
   const KeyRouter router(restored);
   ChannelSet undone;
   for (const KeyRun& run : KeyRouter(latest, KeyRoute::kFilling).runs()) {
     for (const ChannelIndex channel : router.channels_of(run.range)) {
-      if (restored.name(channel) != latest.name(run.channel)) undone.add(run.channel);
+      if (latest.find(restored.name(channel)).value_or(run.channel) != run.channel) undone.add(run.channel);
     }
   }
   return undone;
@@ -39,18 +39,18 @@ ChannelSet undone_channels(const ChannelTable& restored, const ChannelTable& lat
 
 /// The keys of a later channel go back to an earlier one, whose seats were not sold them.
 std::vector<seats::Grant> read_grants(const std::filesystem::path& list, const ChannelTable& restored,
-                                      const ChannelTable& latest) {
+                                      const ChannelTable& latest, Past past) {
   const ChannelSet undone = undone_channels(restored, latest);
   std::vector<seats::Grant> grants =
-      read_seat_list(csv::unpacked_file(list), undone.empty() ? restored : latest);
+      read_seat_list(csv::unpacked_file(list), undone.empty() || past == Past::kRebuilt ? restored : latest);
   const auto is_limited = [](const seats::Grant& grant) {
     return !grant.channels.empty() && grant.channels != ChannelSet::every();
   };
   if (undone.empty() || std::ranges::none_of(grants, is_limited)) return grants;
   throw InputError(fmt::format(
       "that state lacks the channels {} or some of their keys, so other channels' seats would read those. "
-      "Give a list of only "
-      "the seats that have *. Then run `kestrel add-channel` or the rebuild again, and apply the whole list",
+      "Give a list of only the seats that have *. Apply the whole list once the channels are as you want "
+      "them",
       latest.names_of(undone)));
 }
 
@@ -135,7 +135,7 @@ std::string settle_seats(const settings::ServerConfig& config, const ChannelTabl
   }
   if (is_unknown) throw InputError("nothing here shows whether the air was encrypted: " + question);
   change.encrypts = was_encrypted || word.encrypted;
-  change.grants = read_grants(word.seat_list, channels, past == Past::kRebuilt ? channels : latest->channels);
+  change.grants = read_grants(word.seat_list, channels, latest->channels, past);
   if (!is_remembered) require_used_numbers(word, change.grants);
   require_confirmed_returns(known, change.grants, word.confirmed_returns);
   own = seats::first_seat_state(change, os::wall_now());
