@@ -191,3 +191,8 @@ def test_the_only_server_that_reaches_both_others_can_restart(make_sites):
     sites.start(middle)
     writer.advance()
     writer.check(middle)
+
+
+def test_sites_that_are_all_far_apart_come_on_air(make_sites):
+    feed = make_sites("1,1,1", "280,280,280").feed
+    wait_until(lambda: feed.broadcaster().status()["on_air"], "the air")

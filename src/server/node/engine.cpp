@@ -74,7 +74,8 @@ engine::Effects Engine::perform(const engine::FetchCheckpoint& errand) {
 }
 
 engine::Effects Engine::perform(engine::WriteMarker /*errand*/) {
-  const std::optional<etcd_log::LogHead> head = node_.log.write_marker(engine::kMarkerTimeout);
+  const std::optional<etcd_log::LogHead> head =
+      node_.log.write_marker(engine::kMarkerTimeout + node_.log.commit_time());
   return core_.marker_written(head, os::local_now());
 }
 
