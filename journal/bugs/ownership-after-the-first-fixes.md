@@ -19,7 +19,7 @@ had only two acts: to leave a key unmarked, or to mark it and later delete it.
 | After a rebuild, such dates ended the grace, and one short file deleted six records of nine. | `create` takes them only with `--keep-marks`. | `test_a_new_feed_has_no_field_of_its_own_under_the_marks_name` |
 
 **What failed on the way.** Kept keys at first left the source altogether. Where their publisher rolled them through the same source, its delistings then went unmarked.
-A model tester found five more faults in the fix.
+A model tester found six more faults in the fix.
 
 | How it showed | What happens now | Test |
 |---|---|---|
@@ -27,6 +27,7 @@ A model tester found five more faults in the fix.
 | A limited loader never marked its last keys under a stream's prefix. | Each loader records the prefixes of others that it uses. | `FirstFile.ALimitedLoaderMarksWhatItListedUnderAStreamsPrefix` |
 | After a second rebuild, a roll deleted a doubtful key. | An export's marked keys are doubtful too. | `test_the_keys_of_an_export_stay_and_a_deleted_one_needs_room_for_its_mark` |
 | One source's `deletes` row deleted another's key of an export. | It is doubtful. | `RebuiltFeed.OnlyMarksOneThatARowNamesAsDeleted` |
+| A key that was written during the roll that ended its grace was deleted. | The servers delete it only if its entry is unchanged. | `Roll.SparesOneThatIsWrittenAfterItsComparison` |
 | The new keys of a loaded export became its source's. | They join the export's series. | `RebuiltFeed.TakesNoLoadOfAnExportForAListing` |
 
 **Cost.** While any key is marked, each write costs the sequencer a hash and a short search, which was not timed. A marked or retired key takes 8 more bytes. Doubtful keys stay

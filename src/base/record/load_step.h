@@ -63,8 +63,9 @@ struct SourceClaim {
   Kind kind = Kind::kList;
   std::string source;
   std::vector<std::string> keys;
-  std::string text;               ///< For kDeclare the declaration, and for kRename the new name.
-  std::vector<SeriesId> adopted;  ///< For kDeclare: the series whose keys become the source's.
+  std::string text;  ///< For kDeclare the declaration, and for kRename the new name.
+  /// For kDeclare: the series whose keys become the source's. For kDelete: any id that a key must still have.
+  std::vector<SeriesId> adopted;
   bool of_any_publisher = false;  ///< The source that it changes need not be the batch's publisher's.
 
   [[nodiscard]] bool changes_source() const {

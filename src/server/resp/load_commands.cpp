@@ -68,7 +68,7 @@ LoadStep parse_step(const Schema& schema, Words words) {
   } else {
     throw InputError(fmt::format(
         "unknown subcommand {}: use BEGIN, PART, END, CLEAR, TURN, HOLD, "
-        "LIST, ADOPT, SHARE, IMPORT, DROP, DOUBT, RELEASE, DELETE, SOURCE, RENAME, RETIRE or UPDATES",
+        "LIST, ADOPT, SHARE, IMPORT, DROP, DOUBT, RELEASE, DELETE, EXPIRE, SOURCE, RENAME, RETIRE or UPDATES",
         in_quotes(words[1])));
   }
   return step;
@@ -98,12 +98,13 @@ void confine(SourceClaim& claim, const PublisherAccount& account) {
 
 std::optional<SourceClaim::Kind> kind_of_claim(std::string_view word) {
   using enum SourceClaim::Kind;
-  constexpr std::array<std::pair<std::string_view, SourceClaim::Kind>, 12> kKinds{
+  constexpr std::array<std::pair<std::string_view, SourceClaim::Kind>, 13> kKinds{
       {{"list", kList},
        {"adopt", kList},
        {"share", kShare},
        {"import", kImport},
        {"drop", kDrop},
+       {"expire", kDelete},
        {"doubt", kDoubt},
        {"release", kRelease},
        {"delete", kDelete},
@@ -136,10 +137,11 @@ SourceClaim parse_claim(SourceClaim::Kind kind, Words words) {
     expect_words(words, 4, 4);
     claim.text = checked_name(words[3], "source");
   } else {
-    if (is_named(words[1], "adopt")) {
+    if (is_named(words[1], "adopt") || is_named(words[1], "expire")) {
       expect_words(words, 4, SIZE_MAX);
       claim.adopted = {parse_count(words[3], "the series")};
-      if (loads::Membership::of(claim.adopted[0])) throw InputError("that series is another source's");
+      if (kind == kList && loads::Membership::of(claim.adopted[0]))
+        throw InputError("that series is another source's");
     }
     const Words keys = words.subspan(3 + claim.adopted.size());
     std::ranges::for_each(keys, check_key);

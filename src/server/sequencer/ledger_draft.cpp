@@ -104,7 +104,7 @@ std::vector<CommandResult> LedgerDraft::plan(const Batch& batch, store::Planner&
   for (std::size_t at = 0; at < numbers.size(); ++at) {
     const SourceClaim& claim = batch.claims[at];
     for (const std::string& key : claim.keys)
-      claim.lists() ? list(numbers[at], key, claim) : drop(numbers[at], key, claim.kind);
+      claim.lists() ? list(numbers[at], key, claim) : drop(numbers[at], key, claim);
   }
   plan_consequences(planner);
   return results;
@@ -176,9 +176,12 @@ void LedgerDraft::list(loads::SourceNumber source, const std::string& key, const
   if (is_marked) set_mark(key, std::nullopt);
 }
 
-void LedgerDraft::drop(loads::SourceNumber source, const std::string& key, SourceClaim::Kind kind) {
+void LedgerDraft::drop(loads::SourceNumber source, const std::string& key, const SourceClaim& claim) {
   using enum SourceClaim::Kind;
+  const SourceClaim::Kind kind = claim.kind;
   const Standing before = standing_of(key);
+  // A write may have renewed the grace since the loader judged it.
+  if (!claim.adopted.empty() && before.listers != claim.adopted) return;
   const std::optional<Membership> marked = Membership::drop_in(before.listers);
   Listers others = sources_.value().resolve(before.listers);
   const auto is_own = [&](SeriesId id) {

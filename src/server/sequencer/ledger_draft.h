@@ -41,7 +41,7 @@ class LedgerDraft {
   void renew_grace(std::string_view key);
   /// The key leaves the series that the claim adopts.
   void list(loads::SourceNumber source, const std::string& key, const SourceClaim& claim);
-  void drop(loads::SourceNumber source, const std::string& key, SourceClaim::Kind kind);
+  void drop(loads::SourceNumber source, const std::string& key, const SourceClaim& claim);
   void set_mark(const std::string& key, std::optional<loads::Day> day);
   void plan_consequences(store::Planner& planner);
 

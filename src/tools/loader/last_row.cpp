@@ -103,10 +103,11 @@ bool LastRow::is_trailer() const {
 bool LastRow::is_cut() const {
   const auto at =
       static_cast<std::size_t>(std::ranges::find(file_.fields, file_.unended_field) - file_.fields.begin());
-  return live_ && at < columns_.size() && schema_.fields[file_.fields[at]].type == FieldType::kInt &&
-         file_.records.size() > kRecordsThatShowAHabit &&
-         has_lost_a_digit((*live_)[at], file_.records.row(index_)[file_.fields[at]]) &&
-         50 * columns_[at].shrunk < file_.records.size();
+  if (!live_ || at == columns_.size() || file_.records.size() <= kRecordsThatShowAHabit) return false;
+  const Value given = file_.records.row(index_)[file_.fields[at]];
+  // A number that still has decimals has all its digits before them.
+  return has_lost_a_digit((*live_)[at], given) && 50 * columns_[at].shrunk < file_.records.size() &&
+         RE2::FullMatch(format_value(schema_.fields[file_.fields[at]], given), R"(\d+(\.0*)?)");
 }
 
 void LastRow::check() const {

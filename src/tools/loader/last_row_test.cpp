@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "expected_failure.h"
 #include "tools/loader/test_feed.h"
 
 namespace kestrel::loader {
@@ -35,6 +36,11 @@ TEST_F(FilesEnd, ATrailerNeitherOverwritesARecordNorBecomesOne) {
        {"END,,,", "END,OF FILE,,", "T,000020,,", "T,Slut,,", "T,Tau,2190,20190", "T,# Most active,5,7",
         "T,Gainers:,5,7\nU,You,5,7", "TRL,,,20", "X,20 records,,"})
     EXPECT_EQ(ending_with(row + "\n"), Objection::kRemark) << row;
+}
+
+TEST_F(FilesEnd, NorDoesAHeadingThatReadsLikeAName) {
+  const auto objection = ending_with("T,Most active,5,7\n");
+  expect_failure("overwrites", [&] { EXPECT_TRUE(objection) << "it overwrites the record"; });
 }
 
 TEST_F(FilesEnd, ARecordMayBeRenamedOrNewOrHaveNoPrice) {

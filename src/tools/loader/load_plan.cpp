@@ -111,7 +111,8 @@ std::pair<std::string, std::size_t> BatchText::finish() && {
     const std::string series = std::to_string(leaves);
     for (std::size_t start = 0; start < keys.size(); start += kKeysInCommand) {
       std::vector<std::string_view> words{"KESTREL.LOAD", verb_of(kind), source};
-      if (leaves != 0) words = {"KESTREL.LOAD", "ADOPT", source, series};
+      if (leaves != 0)
+        words = {"KESTREL.LOAD", kind == SourceClaim::Kind::kList ? "ADOPT" : "EXPIRE", source, series};
       std::ranges::copy(std::span(keys).subspan(start, std::min(kKeysInCommand, keys.size() - start)),
                         std::back_inserter(words));
       add_command(request_of(words));

@@ -67,7 +67,9 @@ struct KeyToClaim {
   SourceClaim::Kind kind = SourceClaim::Kind::kDrop;
   std::string source;
   std::string key;
-  SeriesId leaves = 0;  ///< For a kList: the series of an earlier release that gives the key up, if any.
+  /// For a kList: any series that gives the key up. For a kDelete: its id in the ledger, if its grace has
+  /// ended.
+  SeriesId leaves = 0;
 };
 
 struct LoadPlan {

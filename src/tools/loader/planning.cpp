@@ -181,10 +181,12 @@ void plan_drops(loads::SourceNumber number, std::span<const std::string_view> ke
         member && has_value(values->front()) ? member->dropped : std::nullopt;
     if (!member || (!dropped && absences.of(key) != Absence::kDelisted))
       return plan_claim(ClaimKind::kDoubt, source.name, key, feed, plan);
-    const bool is_due = source.grace_days == 0 || (expiry && has_expired(values->back(), feed.state.today)) ||
-                        (dropped && feed.state.today - *dropped >= std::chrono::days(source.grace_days));
-    if (is_due || !dropped)
-      plan_claim(is_due ? ClaimKind::kDelete : ClaimKind::kDrop, source.name, key, feed, plan);
+    if (source.grace_days == 0 || (expiry && has_expired(values->back(), feed.state.today)))
+      return plan_claim(ClaimKind::kDelete, source.name, key, feed, plan);
+    if (!dropped) return plan_claim(ClaimKind::kDrop, source.name, key, feed, plan);
+    if (feed.state.today - *dropped < std::chrono::days(source.grace_days)) return;
+    plan_claim(ClaimKind::kDelete, source.name, key, feed, plan);
+    plan.claims.back().leaves = member->id();
   });
 }
 

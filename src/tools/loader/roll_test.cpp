@@ -74,6 +74,15 @@ TEST_F(Roll, SparesAnAbsentKeyThatAStreamWritesEveryDay) {
   EXPECT_EQ(roll("A B").deleted.count, 1);
 }
 
+TEST_F(Roll, SparesOneThatIsWrittenAfterItsComparison) {
+  roll("A");
+  feed.pass_days(30);
+  const auto late = feed.prepare(closes_of("A"), "main", {true, 100});
+  tick("C");
+  feed.send(late.plan, late.file.content);
+  EXPECT_EQ(feed.listing(), "A C*");
+}
+
 TEST_F(Roll, BeginsTheGraceAgainAfterAKeyHasComeBack) {
   roll("A B");
   feed.pass_days(40);
