@@ -165,6 +165,8 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [maker-of-packets](maker-of-packets.md) | Air a report while it is applied, and turn faster the channels of the terminals that keep least. In simulated time, a 64 MB terminal on `consolidated` waits 10 s, where it waited 21. | |
 | [engine-costs](engine-costs.md) | Plan a lane in the order of its ids, send an entry's pieces together, and commit early when pipelined publishers pause. Proposing an update takes 1,740 ns for 2,520, and an entry of 2.4 MB commits in 29 ms for 48. | |
 | [unreleased-work](unreleased-work.md) | Leave the archive, searches and other unreleased work out of 0.6.0. | |
+| [holdings-beside-0.4.0](holdings-beside-0.4.0.md) | Run the readers of 0.4.0 and 0.6.0 on 1,970 holdings files. That found one bug, and the 84 that both call complete have the same amounts. | |
+| [instrument-files-in-two-releases](instrument-files-in-two-releases.md) | Give the same files of instruments to 0.4.0 and 0.6.0, and compare what each takes. | |
 
 ## Bugs
 
@@ -172,76 +174,53 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Open, wholly or in part
 
-- [An account number with points makes a quantity a thousandfold](bugs/account-with-points.md)
-- [A sound address of three lines is refused](bugs/address-of-three-lines.md)
-- [Cash that is cut before its value counts as its price](bugs/price-of-cash-is-counted.md)
-- [Split cash is still counted in some spellings](bugs/split-cash-of-other-spellings.md)
-- [An empty section of shorts negated the longs below it](bugs/empty-section-of-shorts.md)
-- [Whole cash on a last line without a break is not valued](bugs/whole-cash-is-called-cut.md)
+- [Old copies of disks lose writes without notice](bugs/old-copies-lose-writes-unnoticed.md)
+- [Two histories with one lineage number were not told apart](bugs/two-histories-with-one-number.md)
+- [A repeated restore spoils the way back](bugs/repeated-restore-spoils-the-way-back.md)
+- [Loads and drafts took numbers that meant something else](bugs/values-that-a-load-cannot-see.md)
+- [A program that was stuck on a large answer held up its user's others](bugs/stuck-reader-holds-up-others.md)
+- [Any local user could take the daemon's port while it was down](bugs/stranger-takes-the-daemons-port.md)
+- [A slow clock gives ended seats the keys again](bugs/slow-clock-revives-seats.md)
+- [A stream of refused batches starved a Python publisher's good ones](bugs/refusals-starve-the-publisher.md)
+- [A rebuild lets a removed server's bundle operate the feed again](bugs/rebuild-lets-removed-server-in.md)
+- [A program kept the first daemon out of its state folder](bugs/program-keeps-the-daemon-out.md)
+- [Six small departures from the manual in the operators' commands](bugs/operators-steps-that-fail.md)
+- [A server's memory grows over its first restores](bugs/memory-after-restores.md)
+- [A channel that was ahead had no gap, and a slow one was waited for too long](bugs/gap-past-the-common-version.md)
+- [Forged seals and sums had no bound on their cost](bugs/forged-seals-and-sums.md)
+- [A fast clock locks paying seats out for minutes after it is set](bugs/fast-clock-ends-seats.md)
+- [Sites over 200 ms apart stop when the one with etcd's leader is lost](bugs/distant-sites-elect-no-leader.md)
+- [Three faults in changes of the servers](bugs/changes-of-servers.md)
 - [A bond with a face of 500 was valued a hundredfold](bugs/bond-of-an-odd-face.md)
-- [A statement of Interactive Brokers needed no total](bugs/statement-without-its-total.md)
-- [Values in a base currency left ordinary sheets partial](bugs/values-in-an-unnamed-base.md)
 - [Watches and `keep` wait for the air across channels](bugs/channels-hold-records-alone.md)
-- [A forked child keeps its parent's terminal, or hangs on its watch](bugs/forked-child-keeps-the-terminal.md)
-- [An idle program waits for a daemon that is long gone](bugs/idle-program-waits-for-the-daemon.md)
-- [`inspect` leaves out a channel that was added](bugs/inspect-misses-an-added-channel.md)
-- [A stream ignores `interval_ms` while another channel is stale](bugs/interval-beside-a-stale-channel.md)
-- [Seats' keys take longer than the manual says](bugs/keys-later-than-the-manual.md)
-- [Large valuations and watches take the daemon's memory](bugs/large-requests-fill-the-daemon.md)
 - [A market of one page announces too short a cycle](bugs/one-page-shortens-the-cycle.md)
 - [Another channel's gap aborts a pin by time](bugs/other-channel-aborts-a-pin.md)
-- [Another feed's encrypted air is called `not_entitled`](bugs/other-encrypted-feed-misnamed.md)
-- [A server whose name resolves to loopback listens only there](bugs/own-name-on-loopback.md)
-- [A program takes the daemon's deleted state folder](bugs/program-takes-a-deleted-folder.md)
 - [A server that cannot reach the broadcaster stays ready](bugs/ready-without-the-broadcaster.md)
 - [One slow link stops the feed](bugs/slow-link-stops-the-log.md)
-- [A split stands still while another channel fills the link](bugs/split-starves-on-a-full-link.md)
-- [`status` fails while a witness or sites are being added](bugs/status-fails-in-a-rolling-change.md)
-- [A first read of a tiny channel takes several cycles](bugs/tiny-channel-takes-cycles.md)
-- [A conversion to pence gives two totals](bugs/two-totals-of-pence.md)
-- [Writes are acknowledged before a failure is known, or beside a failed relay](bugs/acknowledged-before-a-failure-is-known.md)
+- [Writes were acknowledged before a relay's failure was known](bugs/acknowledged-before-a-failure-is-known.md)
 - [A relay's restart hides that the next relay has hung](bugs/relay-restart-forgets-the-next.md)
-- [A witness that is cut off with its terminals stops nothing behind a relay](bugs/silent-witness-behind-a-relay.md)
 - [Writes were acknowledged by a minority of the servers, or by one site](bugs/acknowledged-by-too-few.md)
-- [At a distant site, commands say that no server is broadcasting](bugs/commands-fail-at-distant-site.md)
 - [A destination is trusted without evidence](bugs/destination-trusted-without-evidence.md)
-- [Attached programs took every descriptor of their host](bugs/guests-take-all-descriptors.md)
-- [A terminal gives up its hole in a fade of minutes](bugs/hole-given-up-in-a-long-fade.md)
 - [`keep` leaves out the records that the live code does not pack](bugs/keep-without-spilled-records.md)
-- [Four faults remain in whose keys and marks a roll may touch](bugs/ownership-after-the-first-fixes.md)
-- [The ledger took a key for dropped while its record had no mark](bugs/ledger-and-mark-disagree.md)
+- [Rolls inferred whose keys and marks they might touch](bugs/ownership-after-the-first-fixes.md)
 - [A file that hides its meaning still gives a wrong total or a wrong load](bugs/meanings-that-a-file-hides.md)
-- [Six faults around the first fixes to new histories](bugs/new-histories-after-the-first-fixes.md)
-- [A restore, `survive` or a rebuild aired an encrypted feed in the clear](bugs/new-history-aired-clear.md)
 - [`reunite` and a restore left added servers out](bugs/new-history-left-servers-out.md)
 - [A server that has just started airs no pages](bugs/no-pages-from-a-new-server.md)
 - [A sign of life from before an outage revived a publisher](bugs/old-alive-after-an-outage.md)
-- [A small channel has too little air for its old values](bugs/old-values-of-a-small-channel.md)
-- [A result that is worked on can leave after one of a later version](bugs/overtaken-results.md)
 - [Three servers stopped after one pause and a later crash](bugs/pause-then-crash.md)
-- [An unspent permit hid the loss of two disks](bugs/permit-hid-a-double-loss.md)
-- [`server remove` takes away the last server that may broadcast](bugs/remove-last-uplink.md)
 - [A removed server's bundle still ran the operators' commands](bugs/removed-server-still-operated.md)
 - [A restore on the first bundles airs an encrypted feed in the clear](bugs/restore-believes-first-bundles.md)
-- [A popularity file that SIGHUP refused ends every server at a restore](bugs/restore-ends-servers-bad-popularity.md)
-- [A restore strands paying seats while writes are acknowledged](bugs/restore-strands-seats.md)
 - [A restore from before a split lets seats read keys that they were not sold](bugs/restore-undoes-split-for-seats.md)
 - [A roll marked or deleted keys that were another provider's](bugs/roll-drops-other-providers-keys.md)
 - [A program in a user namespace attached to any user's daemon](bugs/sandbox-trusts-any-daemon.md)
 - [A whole scan of large records was refused in a small cache](bugs/scan-of-large-records.md)
-- [SIGHUP takes a rate that is too low for the feed's channels](bugs/sighup-rate-too-low-for-channels.md)
 - [Two kinds of frozen price are not named](bugs/silence-that-cannot-be-seen.md)
 - [A server that was cut off answered `NOPERM` to a permitted write](bugs/stale-server-says-noperm.md)
 - [A write that came with a TLS close undid a later one](bugs/tls-close-behind-a-backlog.md)
-- [After the upgrade, a roll clears a feed's own field `dropped_on`](bugs/upgrade-clears-own-dropped-on.md)
-- [A used seat number was forgotten, or given out again](bugs/used-seat-numbers.md)
 - [Weekly secrets reach beyond a seat's time](bugs/weekly-secrets-outlast-a-seat.md)
-- [Lists of words hold up a small channel's models](bugs/words-hold-up-models.md)
 - [Whole coins, halves, a large sale and pence give wrong totals](bugs/coins-halves-and-pence.md)
 - [New rules for drafts and holdings misread some ordinary headers](bugs/regressions-in-drafts-and-doubts.md)
 - [The announced cycle is too long in the first turn after a start from an old disk](bugs/announced-cycle-after-an-old-disk.md)
-- [A repair that does not end is not called a weak signal](bugs/endless-repair-not-called-weak.md)
-- [A terminal blamed its signal as the servers started again](bugs/weak-signal-at-a-restart.md)
 - [An old permit outranked a history that had gone on](bugs/old-permit-outranked-later-updates.md)
 - [A server whose restore was done again elsewhere could not join](bugs/superseded-permit-kept-its-server-out.md)
 - [Empty batches, repeats and refusals in turn kept a publisher looking live](bugs/signs-of-life-that-wrote-nothing.md)
@@ -261,7 +240,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A named list of what had traded was refused](bugs/traded-list-refused.md)
 - [Rolls deleted under limits, pages and omissions, and after a cut between rows](bugs/short-files-that-looked-usual.md)
 - [Whole files were refused for a name, a code, a weekday or a section](bugs/names-and-sections-refused-rolls.md)
-- [A write that closes its connection at once was refused more often than it need be](bugs/write-and-close-refused.md)
+- [A write that closed its connection at once was refused more often than it need be](bugs/write-and-close-refused.md)
 - [Trailers and remarks in other forms still overwrote a listed record](bugs/trailers-in-other-forms.md)
 - [New doubts refused ordinary files, and their advice made a record of a trailer](bugs/ordinary-files-refused-by-new-doubts.md)
 - [Three kinds of clear file are refused as ambiguous](bugs/clear-files-refused-as-ambiguous.md)
@@ -277,7 +256,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Wrong totals that the reader was known not to see](bugs/001-what-the-reader-could-not-see.md)
 - [Reads never end in a storm](bugs/004-reads-in-a-storm.md)
 - [A thousand terminals overload one machine](bugs/006-crowd-of-a-thousand.md)
-- [Snapshots abort in waves when old values outgrow their share](bugs/008-aborts-in-waves.md)
+- [Snapshots abort in waves when old values outgrow their share (partly fixed)](bugs/008-aborts-in-waves.md)
 - [Reads may never end past the loss that FEC covers](bugs/010-reads-past-the-fec.md)
 - [New reports stay off the air for over 10 s after a storm at the monitors](bugs/013-new-reports-behind-a-replay.md)
 - [The announced cycle is too short while the real one grows](bugs/014-cycle-lags.md)
@@ -286,7 +265,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Three servers stop when one is down and another restarts](bugs/018-one-down-and-one-restarted.md)
 - [A starved machine answers almost nothing](bugs/019-starved-machine.md)
 - [A broadcaster with a congested uplink never handed over](bugs/congested-uplink.md)
-- [Monitors that fade or are deaf hold back the pages](bugs/replays-hold-back-pages.md)
 - [Takeovers in a row shortened the announced cycle](bugs/takeovers-shorten-the-cycle.md)
 - [Handovers and stalls without a fault](bugs/020-handovers-and-stalls-without-a-fault.md)
 - [An answer warns of an unfinished load that cannot change it](bugs/022-false-warnings-of-a-load.md)
@@ -295,13 +273,12 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [All the servers' clocks are wrong alike](bugs/029-all-server-clocks-wrong.md)
 - [A slow terminal clock hides a late link](bugs/030-slow-clock-hides-late-link.md)
 - [A plain write can apply twice](bugs/032-plain-writes-apply-twice.md)
-- [Somebody who can send on the link can delay reads](bugs/035-forged-packets-delay-reads.md)
+- [Somebody who can send on the link can delay reads (partly fixed)](bugs/035-forged-packets-delay-reads.md)
 - [Keys that cannot be withdrawn, and ports without a login](bugs/036-keys-and-open-ports.md)
 - [After a restore, a change of credential locked its publisher out](bugs/change-of-credential-after-a-restore.md)
-- [A key from an old copy of the root key overwrote the good one](bugs/overwritten-signing-key.md)
 - [A closed connection's writes committed over later ones](bugs/051-write-after-close.md)
 - [A range watch beyond the cache went dark at the first removals](bugs/100-range-watch-reserve.md)
-- [A pin by time aborts in a fade that repair covers](bugs/108-pin-over-long-fade.md)
+- [A pin by time aborts in a fade that repair covers (partly fixed)](bugs/108-pin-over-long-fade.md)
 - [Core tests passed by their draws, on air without a lineage's name](bugs/rig-without-a-name.md)
 - [Whole-record pins by time aborted after several new fields](bugs/pins-under-unheard-schemas.md)
 - [A read does not end in a small cache on an overloaded feed](bugs/read-starves-in-small-cache.md)
@@ -314,6 +291,86 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Mended
 
+- [After the upgrade, a roll clears a feed's own field `dropped_on`](bugs/upgrade-clears-own-dropped-on.md)
+- [A key from an old copy of the root key overwrote the good one](bugs/overwritten-signing-key.md)
+- [Monitors that fade or are deaf hold back the pages](bugs/replays-hold-back-pages.md)
+- [A terminal blamed its signal as the servers started again](bugs/weak-signal-at-a-restart.md)
+- [A repair that does not end is not called a weak signal](bugs/endless-repair-not-called-weak.md)
+- [Lists of words hold up a small channel's models](bugs/words-hold-up-models.md)
+- [A used seat number was forgotten, or given out again](bugs/used-seat-numbers.md)
+- [SIGHUP takes a rate that is too low for the feed's channels](bugs/sighup-rate-too-low-for-channels.md)
+- [A restore strands paying seats while writes are acknowledged](bugs/restore-strands-seats.md)
+- [A popularity file that SIGHUP refused ends every server at a restore](bugs/restore-ends-servers-bad-popularity.md)
+- [`server remove` takes away the last server that may broadcast](bugs/remove-last-uplink.md)
+- [An unspent permit hid the loss of two disks](bugs/permit-hid-a-double-loss.md)
+- [A result that was worked on could leave after one of a later version](bugs/overtaken-results.md)
+- [A small channel has too little air for its old values](bugs/old-values-of-a-small-channel.md)
+- [A restore, `survive` or a rebuild aired an encrypted feed in the clear](bugs/new-history-aired-clear.md)
+- [Six faults around the first fixes to new histories](bugs/new-histories-after-the-first-fixes.md)
+- [The ledger took a key for dropped while its record had no mark](bugs/ledger-and-mark-disagree.md)
+- [A terminal gives up its hole in a fade of minutes](bugs/hole-given-up-in-a-long-fade.md)
+- [Attached programs took every descriptor of their host](bugs/guests-take-all-descriptors.md)
+- [At a distant site, commands say that no server is broadcasting](bugs/commands-fail-at-distant-site.md)
+- [A witness that is cut off with its terminals stops nothing behind a relay](bugs/silent-witness-behind-a-relay.md)
+- [A conversion to pence gave two totals](bugs/two-totals-of-pence.md)
+- [A first read of a tiny channel takes several cycles](bugs/tiny-channel-takes-cycles.md)
+- [`status` fails while a witness or sites are being added](bugs/status-fails-in-a-rolling-change.md)
+- [A split stands still while another channel fills the link](bugs/split-starves-on-a-full-link.md)
+- [A program takes the daemon's deleted state folder](bugs/program-takes-a-deleted-folder.md)
+- [A server whose name resolves to loopback listens only there](bugs/own-name-on-loopback.md)
+- [Another feed's encrypted air is called `not_entitled`](bugs/other-encrypted-feed-misnamed.md)
+- [Large valuations and watches take the daemon's memory](bugs/large-requests-fill-the-daemon.md)
+- [Seats' keys take longer than the manual says](bugs/keys-later-than-the-manual.md)
+- [A stream ignores `interval_ms` while another channel is stale](bugs/interval-beside-a-stale-channel.md)
+- [`inspect` leaves out a channel that was added](bugs/inspect-misses-an-added-channel.md)
+- [An idle program waits for a daemon that is long gone](bugs/idle-program-waits-for-the-daemon.md)
+- [A forked child keeps its parent's terminal, or hangs on its watch](bugs/forked-child-keeps-the-terminal.md)
+- [Values in a base currency left ordinary sheets partial](bugs/values-in-an-unnamed-base.md)
+- [A statement of Interactive Brokers needed no total](bugs/statement-without-its-total.md)
+- [Whole cash on a last line without a break was not valued](bugs/whole-cash-is-called-cut.md)
+- [An empty section of shorts negated the longs below it](bugs/empty-section-of-shorts.md)
+- [Split cash was counted in some spellings](bugs/split-cash-of-other-spellings.md)
+- [Cash that was cut before its value counted as its price](bugs/price-of-cash-is-counted.md)
+- [A sound address of three lines was refused](bugs/address-of-three-lines.md)
+- [An account number with points made a quantity a thousandfold](bugs/account-with-points.md)
+- [A title, a word in every row or another company's name passed with no question](bugs/assumed-and-never-asked.md)
+- [A program did not end while a task awaited a quiet watch](bugs/asyncio-watch-hangs-the-exit.md)
+- [Cash was counted in another currency than its amount's](bugs/cash-in-another-unit.md)
+- [A change of publishers that spans a restore revives those whom the restore removed](bugs/change-of-publishers-across-a-restore.md)
+- [A program got no answer beside its user's daemon of another release](bugs/daemon-of-another-release.md)
+- [A distant server cannot write a key that others write](bugs/distant-server-never-vouches.md)
+- [Sites that were all over 250 ms apart never came on air](bugs/distant-sites-never-start.md)
+- [A restore's dry run changes a running server's list](bugs/dry-run-changes-the-servers.md)
+- [An empty sheet did not name a silent publisher](bugs/empty-sheet-has-no-cautions.md)
+- [An exit in a callback hung a Python publisher](bugs/exit-in-a-publishers-callback.md)
+- [A rebuild reads the feed's own export with the provider's spellings](bugs/export-read-as-the-providers-file.md)
+- [A file with no key of the feed ends its loader's silence](bugs/file-of-unknown-keys-ends-silence.md)
+- [A filter counted rows that it was meant to leave out](bugs/filter-let-other-cash-in.md)
+- [A key that was deleted long ago came back without its mark](bugs/forgotten-deleted-key.md)
+- [One Python publisher's stop dropped the batches of another](bugs/one-publishers-stop-halts-another.md)
+- [The pages hid rows, a total and two kinds of waiting](bugs/pages-left-things-unsaid.md)
+- [A portfolio stayed refused after the cache had room again](bugs/portfolio-stays-refused.md)
+- [A restore can leave a prepared feed's terminals dark](bugs/prepared-feed-after-a-restore.md)
+- [A Python publisher could not connect by name once the main thread had ended](bugs/publisher-after-the-main-thread.md)
+- [A signal's handler deadlocked a Python publisher](bugs/publisher-in-a-signals-handler.md)
+- [A rebuild can sign with a retired key](bugs/rebuild-with-a-retired-key.md)
+- [A relay that restarted in its first seconds was taken for a lossy one](bugs/relay-restarted-in-its-first-seconds.md)
+- [A restore compares channels by their names alone, so seats read keys that they were not sold](bugs/restore-compares-channels-by-name.md)
+- [A restore gives a forgotten publisher's loads and sources to its namesake](bugs/restore-gives-loads-to-a-namesake.md)
+- [A restore undoes a revocation that commits while it runs](bugs/restore-undoes-concurrent-revocation.md)
+- [`reunite` stops a feed whose key was changed while one site was lost](bugs/reunite-with-retired-keys.md)
+- [A roll ends an unfinished roll of keys that it leaves alone](bugs/roll-ends-a-roll-of-other-keys.md)
+- [A program whose locale has a decimal comma could value nothing](bugs/rules-under-a-decimal-comma.md)
+- [A skipped line hid a later holding](bugs/skipped-line-hid-a-holding.md)
+- [Four commands for sources and exports failed](bugs/small-faults-of-sources.md)
+- [After the clocks were ahead, a server does not see its own pause](bugs/stalled-stamps-hide-a-pause.md)
+- [A server without its log lets one site acknowledge alone](bugs/stuck-server-keeps-a-site-off.md)
+- [A server without its log stops publishing in a witness's name](bugs/stuck-server-objects-for-a-witness.md)
+- [A file could lose its closing total unnoticed](bugs/totals-that-could-go-missing.md)
+- [One of two commands that named the same time got no answer](bugs/two-commands-at-one-time.md)
+- [The slower of two `reunite` or `survive` commands discards acknowledged writes](bugs/two-reunions-lose-writes.md)
+- [Values in an unnamed currency hid a multiplier](bugs/unnamed-base-hid-a-multiplier.md)
+- [A command's watch ended when its daemon restarted](bugs/watch-ends-with-its-daemon.md)
 - [Cash one column before its place could not be counted](bugs/cash-before-its-column.md)
 - [Cash of 12.500 was taken for 12.50](bugs/cash-that-reads-two-ways.md)
 - [Cash in other dollars was counted as USD](bugs/dollars-of-another-country.md)
@@ -435,7 +492,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [`create --records -` did not read standard input](bugs/create-from-standard-input.md)
 - [Four restarts in one blackout made terminals reload](bugs/restarts-in-a-blackout.md)
 - [Earlier loaders deleted others' keys on today's servers](bugs/earlier-loaders-not-refused.md)
-- [Batches that read could fill the log's quota, and took etcd past 1 GB](bugs/reads-fill-the-log.md)
+- [Batches that read could fill the log's quota](bugs/reads-fill-the-log.md)
 - [A short file gave up shared keys, which another source then deleted](bugs/short-file-gave-up-shared-keys.md)
 - [An old key among a day's additions never expired](bugs/additions-kept-an-expired-key.md)
 - [A remark with a key in its second cell overwrote that record](bugs/remark-with-a-key-overwrote-a-record.md)
