@@ -135,6 +135,14 @@ TEST(Confirming, AFileThatLacksItsTotalAsksAgain) {
   EXPECT_EQ(desk.confirm("Symbol,Qty,Value / AAA,10,100"), "100 USD");
 }
 
+TEST(Confirming, ATotalAboveTheLastRowCountsAsMissing) {
+  Desk desk;
+  const std::string text = "Symbol,Qty,Worth / AAA,10,100 / Total,,100";
+  ASSERT_EQ(desk.confirm(text), "100 USD");
+  EXPECT_EQ(desk.value(text + " / BBB,1,20"), "unconfirmed 120 USD");
+  EXPECT_THAT(desk.last.portfolio->assumed, testing::Contains(HasSubstr("is missing")));
+}
+
 TEST(Confirming, ATitleCanMakeShortsOrLeaveRowsOut) {
   Desk desk;
   const std::string text = "Symbol,Qty / Lyhyet / BBB,5 / Myydyt / CCC,1 / Pitkät / AAA,30";
