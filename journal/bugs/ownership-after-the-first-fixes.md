@@ -35,3 +35,5 @@ until `source purge` names them. After a rebuild, the first roll marks programs'
 
 **What is left.** A file that wrongly lacks a key is byte for byte one that delists it. So the key goes after a whole grace with no write, or at once with `grace_days = 0`.
 A user's date that the `create` of 0.5.0 read is stored exactly as a mark is. An export whose last two columns were cut off passes for a provider's file.
+Keys of the first file stay unmarked if a stream that may list is added for just their prefix, and the very next file lacks them all. No load has recorded that prefix by then.
+Time ran out for that (`FirstFile.SoIsOneWhoseStreamWasAddedAfterTheLastLoad`, an expected failure).

@@ -68,10 +68,10 @@ std::size_t ColumnHabits::usual_decimals() const {
       filled_ < importer::kNumbersThatShowDecimals)
     return 0;
   std::size_t numbers = 0;
-  for (auto ending = endings_.rbegin(); ending != endings_.rend(); ++ending) {
-    numbers += ending->second.numbers;
-    if (2 * numbers > filled_ && ending->second.last_digits.count() >= kFreeDigits)
-      return std::min<std::size_t>(ending->first, field_->scale);
+  for (const auto& [decimals, ending] : endings_) {
+    numbers += ending.numbers;
+    if (2 * numbers > filled_ && ending.last_digits.count() >= kFreeDigits)
+      return std::min<std::size_t>(decimals, field_->scale);
   }
   return 0;
 }

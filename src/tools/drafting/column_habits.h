@@ -44,7 +44,8 @@ class ColumnHabits {
   std::size_t width_;
   bool doubts_mark_;
   char decimal_mark_;
-  std::map<std::size_t, Ending> endings_;  ///< By the count of decimals, less any zeros at their end.
+  std::map<std::size_t, Ending, std::greater<>>
+      endings_;  ///< By the count of decimals, less any zeros at their end.
   std::size_t filled_ = 0;
   std::size_t words_ = 0;
   std::set<std::string, std::less<>> values_;  ///< Until they are many.

@@ -144,6 +144,18 @@ std::string doubt_on_currency(const importer::Source& source, const RuleColumns&
   return "";
 }
 
+/// Why the numbers may not be the prices that they seem, or nothing.
+std::string doubt_on_prices(const RuleColumns& prices, const PoundPrices& pounds) {
+  if (pounds.may_be_pence())
+    return "its prices in GBP are so high that they may be pence. If they are, write GBX for them";
+  for (const RuleColumn& price : prices) {
+    if (const std::optional<std::int64_t> mark = suspected_mark(price.numbers, *price.field))
+      return fmt::format("{} in {} may stand for no value. If it does, give it to --no-value",
+                         format_value(*price.field, *mark), in_quotes(price.field->name));
+  }
+  return "";
+}
+
 RuleColumns price_columns(const importer::Source& source, const Schema& schema) {
   RuleColumns found = named_like(source, schema, kPrices, {FieldType::kInt, FieldType::kDecimal});
   if (found.empty())
@@ -157,6 +169,25 @@ RuleColumns price_columns(const importer::Source& source, const Schema& schema) 
            csv::symbol_in(it.field->name) == csv::symbol_in(first);
   });
   return prices;
+}
+
+PoundPrices study_columns(const importer::InputFile& file, const importer::Source& source,
+                          RuleColumns& prices, RuleColumns& currencies, RuleColumns& multipliers) {
+  const RuleColumn& price = prices.front();
+  const std::string named = currency_named_by(price.field->name);
+  PoundPrices pounds(*price.field);
+  for_each_full_row(file, source, [&](const csv::TableRow& row) {
+    const std::size_t priced = price.numbers.size();
+    for (RuleColumns* columns : {&prices, &currencies, &multipliers}) {
+      for (RuleColumn& column : *columns) column.add(row, source.decimal_mark.value_or('.'));
+    }
+    if (price.numbers.size() == priced) return;
+    pounds.add(
+        row,
+        currencies.empty() ? std::string_view(named) : csv::trimmed(currencies.front().reader.filled(row)),
+        price.numbers.back());
+  });
+  return pounds;
 }
 
 void propose_prices(RuleColumns& prices, nlohmann::ordered_json& rules, Notes& notes) {
@@ -208,18 +239,7 @@ DraftedRules draft_valuation(const importer::InputFile& file, const importer::So
       return propose_none("another column may be meant in place of " +
                           in_quotes(columns->front().field->name));
   }
-  PoundPrices pounds(*prices.front().field);
-  for_each_full_row(file, source, [&](const csv::TableRow& row) {
-    const std::size_t priced = prices.front().numbers.size();
-    for (RuleColumns* columns : {&prices, &currencies, &multipliers}) {
-      for (RuleColumn& column : *columns) column.add(row, source.decimal_mark.value_or('.'));
-    }
-    if (prices.front().numbers.size() > priced)
-      pounds.add(
-          row,
-          currencies.empty() ? std::string_view(named) : csv::trimmed(currencies.front().reader.filled(row)),
-          prices.front().numbers.back());
-  });
+  const PoundPrices pounds = study_columns(file, source, prices, currencies, multipliers);
   nlohmann::ordered_json rules = {{"price", nlohmann::json::array()},
                                   {"no_value", nlohmann::ordered_json::array({"0"})}};
   const RuleColumn* currency = currencies.empty() ? nullptr : currencies.data();
@@ -231,14 +251,7 @@ DraftedRules draft_valuation(const importer::InputFile& file, const importer::So
   if (!multipliers.empty() &&
       (multipliers.front().field->type == FieldType::kText || is_decorated(multipliers.front().field->name)))
     return propose_none(in_quotes(multipliers.front().field->name) + " is not a plain multiplier");
-  if (pounds.may_be_pence())
-    return propose_none(
-        "its prices in GBP are so high that they may be pence. If they are, write GBX for them");
-  for (const RuleColumn& price : prices) {
-    if (const std::optional<std::int64_t> mark = suspected_mark(price.numbers, *price.field))
-      return propose_none(fmt::format("{} in {} may stand for no value. If it does, give it to --no-value",
-                                      format_value(*price.field, *mark), in_quotes(price.field->name)));
-  }
+  if (const std::string odd = doubt_on_prices(prices, pounds); !odd.empty()) return propose_none(odd);
   propose_prices(prices, rules, notes);
   if (!named.empty()) rules["default_currency"] = named;
   if (named.empty() && currency != nullptr) rules["currency"] = currency->field->name;

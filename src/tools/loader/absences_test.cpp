@@ -1,6 +1,7 @@
 // What rolls do to keys that came with a feed's first file, and so may be somebody else's.
 #include <gtest/gtest.h>
 
+#include "expected_failure.h"
 #include "tools/loader/test_feed.h"
 
 namespace kestrel::loader {
@@ -106,6 +107,14 @@ TEST_F(FirstFile, SoIsOneThatAnUnchangedLaterFileHad) {
   feed.others = {{{"FX:"}}, {{"EQ:B"}, false}};
   EXPECT_EQ(feed.roll(closes_of("EQ:AA EQ:BB FX:A")).unchanged, 3);
   EXPECT_EQ(after_rolls("EQ:AA"), "EQ:AA FX:A*");
+}
+
+TEST_F(FirstFile, SoIsOneWhoseStreamWasAddedAfterTheLastLoad) {
+  feed.roll(closes_of("EQ:AA EQ:BB"));
+  feed.others = {{{"EQ:B"}}};
+  const std::string keys = after_rolls("EQ:AA");
+  ASSERT_TRUE(feed.has("EQ:BB"));
+  expect_failure("no mark", [&] { EXPECT_EQ(keys, "EQ:AA EQ:BB*") << "it has no mark"; });
 }
 
 struct RebuiltFeed : FirstFile {
