@@ -507,3 +507,8 @@ def test_a_new_seat_cannot_read_an_earlier_recording(make_feed, tmp_path):
     late = Seat(tmp_path / "2/seat.key")
     assert late.open(*recording(tmp_path / "1/terminal.toml", tmp_path))
     assert not late.open(packets, feed_id)
+    # The first seat can work out both weeks of that file, so the decoder does follow steps.
+    early = Seat(tmp_path / "1/seat.key")
+    early.open(packets, feed_id)
+    tags = [name for sort, name in Seat(tmp_path / "2/seat.key").named]
+    assert all(early.keys_at_step(tag) & late.named["of_channels", tag] for tag in tags[:2])
