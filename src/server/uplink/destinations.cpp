@@ -240,9 +240,8 @@ DestinationsStatus Destinations::status(Instant now) const {
       status.reach.working.push_back(destination.address);
       if (destination.serves_terminals) status.group_withheld = false;
     }
-    // The monitors hear nothing while an answer is overdue, and a handover would not help.
-    const bool is_awaited =
-        destination.unrepeated.awaits_answer(now) && destination.health.answers().overdue();
+    // The monitors hear nothing meanwhile. Handovers would leave no server time to find the relay failing.
+    const bool is_awaited = destination.unrepeated.is_held_up(now);
     if (destination.serves_terminals && !destination.health.seems_down(now) && !is_awaited)
       status.reach.stranded = false;
     if (destination.serves_terminals)

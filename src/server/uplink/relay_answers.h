@@ -41,7 +41,6 @@ class RelayAnswers {
     if (known.outputs == further_.outputs) further_.answered = std::max(further_.answered, known.answered);
   }
   [[nodiscard]] bool silent() const { return unanswered_ == kMostUnanswered; }
-  [[nodiscard]] bool overdue() const { return unanswered_ >= 2; }
   /// It has lately repeated under half of what was sent.
   [[nodiscard]] bool lossy(Instant now) const { return now >= lossy_from_ && now < lossy_until_; }
   /// It lost most or all of this server's air, so recently that another may have taken the air because of it.

@@ -8,6 +8,8 @@ namespace kestrel::uplink {
 namespace {
 
 constexpr Duration kLongestWaitForAnswer = std::chrono::seconds(2);
+/// Less than the monitors' silence that causes a handover.
+constexpr Duration kUsualWaitForAnswer = std::chrono::milliseconds(150);
 constexpr Duration kShortestOutage = std::chrono::milliseconds(300);
 /// The recent share is of about this long, and of no fewer datagrams than this.
 constexpr Duration kRecentSpan = std::chrono::milliseconds(500);
@@ -17,6 +19,8 @@ constexpr double kFewestRecent = 64;
 
 void UnrepeatedAir::sent(Sent datagram) {
   while (!sent_.empty() && datagram.time - sent_.front().time > kLongestWaitForAnswer) sent_.pop_front();
+  last_sent_ = datagram.time;
+  unvouched_since_ = unvouched_since_.value_or(datagram.time);
   sent_.push_back(std::move(datagram));
 }
 
@@ -29,6 +33,7 @@ std::vector<Bytes> UnrepeatedAir::answered(const wire::RelayAnswer& answer) {
   std::list<Sent> stretch;
   stretch.splice(stretch.end(), sent_, sent_.begin(), std::next(last));
   if (is_lost(stretch, answer.repeated - std::exchange(repeated_before_, answer.repeated))) return {};
+  if (recent_surplus_ >= 0) unvouched_since_.reset();
   std::vector<Bytes> repeated;
   for (const Sent& each : stretch) {
     if (each.datagram && !each.datagram->empty()) repeated.push_back(std::exchange(*each.datagram, {}));
@@ -50,6 +55,10 @@ bool UnrepeatedAir::is_lost(const std::list<Sent>& stretch, std::uint64_t repeat
 
 bool UnrepeatedAir::awaits_answer(Instant now) const {
   return !sent_.empty() && now - sent_.back().time <= kLongestWaitForAnswer;
+}
+
+bool UnrepeatedAir::is_held_up(Instant now) const {
+  return now - unvouched_since_.value_or(now) > kUsualWaitForAnswer && now - last_sent_ <= kShortestOutage;
 }
 
 }  // namespace kestrel::uplink

@@ -25,6 +25,8 @@ class UnrepeatedAir {
   std::vector<Bytes> answered(const wire::RelayAnswer& answer);
 
   [[nodiscard]] bool awaits_answer(Instant now) const;
+  /// The air is being sent, and lately little or none of it has been vouched for.
+  [[nodiscard]] bool is_held_up(Instant now) const;
 
  private:
   bool is_lost(const std::list<Sent>& stretch, std::uint64_t repeated);
@@ -33,6 +35,8 @@ class UnrepeatedAir {
   std::uint64_t repeated_before_ = 0;
   double recent_surplus_ = 0;  ///< Of the bytes that were repeated over those that were not.
   Instant judged_until_;
+  Instant last_sent_;
+  std::optional<Instant> unvouched_since_;
 };
 
 }  // namespace kestrel::uplink

@@ -74,5 +74,16 @@ TEST_F(AirForARelay, IsVouchedForByALaterDatagramThatIsNotAwaited) {
   EXPECT_EQ(air.answered(answer(2, 2)), std::vector<Bytes>{packet(1)});
 }
 
+TEST_F(AirForARelay, IsHeldUpWhileTheAnswersVouchForNoneOfIt) {
+  for (std::uint8_t number = 1; number <= 3; ++number, now += std::chrono::milliseconds(100)) {
+    send({number});
+    air.answered(answer(0, 0));
+  }
+  EXPECT_TRUE(air.is_held_up(now));
+  EXPECT_FALSE(air.is_held_up(now + std::chrono::seconds(1))) << "it is a standby by then";
+  air.answered(answer(3, 3));
+  EXPECT_FALSE(air.is_held_up(now));
+}
+
 }  // namespace
 }  // namespace kestrel::uplink
