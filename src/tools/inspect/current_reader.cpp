@@ -80,8 +80,12 @@ AirUse CurrentReader::read_use(Reader& payload) {
       frame ? std::visit([](const auto& known) { return use_of(known); }, *frame) : AirUse{"unknown_frames"};
   use.bytes = before - payload.remaining();
   if (const auto* beacon = frame ? std::get_if<wire::BeaconFrame>(&*frame) : nullptr) {
-    if (std::optional<Schema> schema = schema_parts_.take(beacon->schema))
-      channel_names_ = std::move(schema->channels.names);
+    try {
+      if (std::optional<Schema> schema = schema_parts_.take(beacon->schema))
+        channel_names_ = std::move(schema->channels.names);
+    } catch (const FormatError&) {
+      channel_names_.clear();  // The air can be measured without its schema.
+    }
   }
   return use;
 }
