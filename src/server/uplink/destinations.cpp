@@ -50,6 +50,9 @@ const Destinations::Turns& Destinations::in_turn() {
 void Destinations::send_to(Destination& destination, std::span<const Bytes> datagrams, Instant now) {
   const std::optional<DestinationHealth::Error> error = destination.send(datagrams, now, warn_);
   if (!error) return;
+  // Only an answer that comes after the error may outdate it.
+  destination.sender.take_reply();
+  destination.answer.reset();
   if (error == DestinationHealth::Error::kUnreachable)
     rest_with(destination, !destination.health.failing(now), now);
   const auto is_unicast = [](const Destination& each) { return !each.parsed.is_multicast(); };
