@@ -174,6 +174,13 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Open, wholly or in part
 
+- [A forked child keeps its parent's terminal, or hangs on its watch](bugs/forked-child-keeps-the-terminal.md)
+- [A key that was deleted long ago came back without its mark](bugs/forgotten-deleted-key.md)
+- [One of two commands that named the same time got no answer](bugs/two-commands-at-one-time.md)
+- [SCAN could miss keys](bugs/023-scan-misses-keys.md)
+- [An overtaken asyncio call does its work on the event loop](bugs/awaited-work-runs-on-the-loop.md)
+- [Attached transactions starve each other](bugs/attached-transactions-starve.md)
+- [A result that was worked on could leave after one of a later version](bugs/overtaken-results.md)
 - [Old copies of disks lose writes without notice](bugs/old-copies-lose-writes-unnoticed.md)
 - [Two histories with one lineage number were not told apart](bugs/two-histories-with-one-number.md)
 - [A repeated restore spoils the way back](bugs/repeated-restore-spoils-the-way-back.md)
@@ -291,6 +298,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Mended
 
+- [A dead relay's last answer hid its death for a moment](bugs/dead-relays-last-answer.md)
 - [After the upgrade, a roll clears a feed's own field `dropped_on`](bugs/upgrade-clears-own-dropped-on.md)
 - [A key from an old copy of the root key overwrote the good one](bugs/overwritten-signing-key.md)
 - [Monitors that fade or are deaf hold back the pages](bugs/replays-hold-back-pages.md)
@@ -303,7 +311,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A popularity file that SIGHUP refused ends every server at a restore](bugs/restore-ends-servers-bad-popularity.md)
 - [`server remove` takes away the last server that may broadcast](bugs/remove-last-uplink.md)
 - [An unspent permit hid the loss of two disks](bugs/permit-hid-a-double-loss.md)
-- [A result that was worked on could leave after one of a later version](bugs/overtaken-results.md)
 - [A small channel has too little air for its old values](bugs/old-values-of-a-small-channel.md)
 - [A restore, `survive` or a rebuild aired an encrypted feed in the clear](bugs/new-history-aired-clear.md)
 - [Six faults around the first fixes to new histories](bugs/new-histories-after-the-first-fixes.md)
@@ -324,7 +331,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A stream ignores `interval_ms` while another channel is stale](bugs/interval-beside-a-stale-channel.md)
 - [`inspect` leaves out a channel that was added](bugs/inspect-misses-an-added-channel.md)
 - [An idle program waits for a daemon that is long gone](bugs/idle-program-waits-for-the-daemon.md)
-- [A forked child keeps its parent's terminal, or hangs on its watch](bugs/forked-child-keeps-the-terminal.md)
 - [Values in a base currency left ordinary sheets partial](bugs/values-in-an-unnamed-base.md)
 - [A statement of Interactive Brokers needed no total](bugs/statement-without-its-total.md)
 - [Whole cash on a last line without a break was not valued](bugs/whole-cash-is-called-cut.md)
@@ -346,7 +352,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A rebuild reads the feed's own export with the provider's spellings](bugs/export-read-as-the-providers-file.md)
 - [A file with no key of the feed ends its loader's silence](bugs/file-of-unknown-keys-ends-silence.md)
 - [A filter counted rows that it was meant to leave out](bugs/filter-let-other-cash-in.md)
-- [A key that was deleted long ago came back without its mark](bugs/forgotten-deleted-key.md)
 - [One Python publisher's stop dropped the batches of another](bugs/one-publishers-stop-halts-another.md)
 - [The pages hid rows, a total and two kinds of waiting](bugs/pages-left-things-unsaid.md)
 - [A portfolio stayed refused after the cache had room again](bugs/portfolio-stays-refused.md)
@@ -367,7 +372,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A server without its log lets one site acknowledge alone](bugs/stuck-server-keeps-a-site-off.md)
 - [A server without its log stops publishing in a witness's name](bugs/stuck-server-objects-for-a-witness.md)
 - [A file could lose its closing total unnoticed](bugs/totals-that-could-go-missing.md)
-- [One of two commands that named the same time got no answer](bugs/two-commands-at-one-time.md)
 - [The slower of two `reunite` or `survive` commands discards acknowledged writes](bugs/two-reunions-lose-writes.md)
 - [Values in an unnamed currency hid a multiplier](bugs/unnamed-base-hid-a-multiplier.md)
 - [A command's watch ended when its daemon restarted](bugs/watch-ends-with-its-daemon.md)
@@ -549,7 +553,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [The announced cycle was over a quarter too long](bugs/003-cycle-too-long.md)
 - [A legal batch was refused because of its splits](bugs/015-batch-refused-for-its-splits.md)
 - [One known symbol let a wrong file replace the saved portfolio](bugs/021-wrong-file-replaces-portfolio.md)
-- [SCAN could miss keys](bugs/023-scan-misses-keys.md)
 - [A function of thousands of single reads barely advanced](bugs/025-many-small-reads.md)
 - [Old disks lost acknowledged writes unnoticed](bugs/026-old-disks-lose-writes.md)
 - [A restore or a recovery revived a revoked credential](bugs/033-restore-revives-credential.md)

@@ -1,0 +1,10 @@
+# Attached transactions starve each other (open)
+
+**Found by** a model tester, on real processes. It came with [the fix for overtaken results](overtaken-results.md).
+
+**How it showed.** Eight programs on one daemon repeated `transact` with a timeout of 5 s, and functions of 2 to 200 ms. Within 15 s each had failed with `contended`, and
+another program's read with a timeout of 0 had blocked for up to 206 ms. Before that fix none failed, and the read took at most 7 ms.
+
+**Cause.** An overtaken function runs again under a hold of its own. A terminal grants one hold at a time, rests for as long as that lasted, and keeps no queue.
+
+**No fix was tried,** and no test shows it.
