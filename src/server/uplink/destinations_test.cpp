@@ -10,7 +10,7 @@ namespace {
 TEST(Destinations, ADeadRelaysLastAnswerDoesNotOutdateTheErrorAfterIt) {
   const Instant now(std::chrono::hours(1));
   const std::vector<Bytes> air{Bytes(100)};
-  auto relay = std::make_unique<os::UdpReceiver>(os::ReceiverSettings{.address = {INADDR_LOOPBACK, 0}});
+  auto relay = std::make_unique<os::UdpReceiver>(os::ListenSettings{os::UdpAddress::parse("localhost:0")});
   std::vector<Destination> one;
   one.emplace_back(relay->address().text(), os::SenderSettings());
   bool has_bounced = false;
