@@ -174,6 +174,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Open, wholly or in part
 
+- [One large batch makes a channel of a slow link stale](bugs/large-batch-silences-a-slow-channel.md)
 - [A forked child hangs on some of what it inherits](bugs/forked-child-hangs-on-a-scan.md)
 - [Giving way to a daemon can cancel a transaction, or end a program's answers](bugs/giving-way-to-a-daemon.md)
 - [A forked child keeps its parent's terminal, or hangs on its watch](bugs/forked-child-keeps-the-terminal.md)
