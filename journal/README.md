@@ -175,8 +175,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 ### Open, wholly or in part
 
 - [One large batch makes a channel of a slow link stale](bugs/large-batch-silences-a-slow-channel.md)
-- [A forked child hangs on some of what it inherits](bugs/forked-child-hangs-on-a-scan.md)
-- [Giving way to a daemon can cancel a transaction, or end a program's answers](bugs/giving-way-to-a-daemon.md)
 - [A forked child keeps its parent's terminal, or hangs on its watch](bugs/forked-child-keeps-the-terminal.md)
 - [A key that was deleted long ago came back without its mark](bugs/forgotten-deleted-key.md)
 - [One of two commands that named the same time got no answer](bugs/two-commands-at-one-time.md)
@@ -301,6 +299,8 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Mended
 
+- [Giving way to a daemon could cancel a transaction, or end a program's answers](bugs/giving-way-to-a-daemon.md)
+- [A forked child hung on some of what it inherits](bugs/forked-child-hangs-on-a-scan.md)
 - [A dead relay's last answer hid its death for a moment](bugs/dead-relays-last-answer.md)
 - [After the upgrade, a roll clears a feed's own field `dropped_on`](bugs/upgrade-clears-own-dropped-on.md)
 - [A key from an old copy of the root key overwrote the good one](bugs/overwritten-signing-key.md)

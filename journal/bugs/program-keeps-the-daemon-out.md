@@ -4,7 +4,8 @@
 
 **Cause.** A program ran a terminal that could give way only if a daemon had served the folder before. Otherwise its calls went straight to its own core.
 
-**Fix.** Such a program looks for a daemon's claim once a second. It then ends its terminal, and makes its open calls and watches again, attached. Its snapshots abort.
+**Fix.** Such a program looks for a daemon's claim once a second. It then ends its terminal, and makes its open calls and watches again, attached. Its snapshots abort,
+unless they [can begin again](giving-way-to-a-daemon.md).
 
 **What failed on the way.** In a program with eight busy threads, two to four calls raised `Cancelled` at each change, since their last check asked the terminal that had
 ended. Such an answer now lapses, and is asked for again.

@@ -2,14 +2,17 @@
 
 import asyncio
 import contextlib
+import fcntl
 import json
 import os
 import shutil
 import signal
+import struct
 import subprocess
 import sys
 import tempfile
 import threading
+import time
 from decimal import Decimal
 
 import pytest
@@ -150,6 +153,41 @@ def test_a_program_that_starts_during_a_restart_gives_way_to_the_daemon(feed, tm
             assert versions == sorted(versions)
 
 
+def test_a_transaction_goes_on_when_the_first_daemon_starts_in_its_function(feed):
+    with contextlib.ExitStack() as stack, kestrel.Terminal(feed.terminal_config) as terminal:
+        daemons = []
+
+        def function(transaction):
+            if not daemons:
+                daemons.append(stack.enter_context(Daemon(feed, "")))
+            return transaction.read(["K0002"], ["bid"])["K0002"]
+
+        assert terminal.transact(function, timeout=2 * DEADLINE_S)[0] == {"bid": 2}
+
+
+def test_only_snapshots_that_have_given_no_answer_move_to_the_first_daemon(feed):
+    with kestrel.Terminal(feed.terminal_config) as terminal:
+        answered = terminal.with_snapshot(lambda snapshot: snapshot)
+        answered.read(["K0001"], timeout=DEADLINE_S)
+        timed, unread = terminal.pin(2**62), terminal.with_snapshot(lambda snapshot: snapshot)
+        with Daemon(feed, ""):
+            assert unread.read(["K0002"], ["bid"], timeout=DEADLINE_S)["K0002"] == {"bid": 2}
+            with pytest.raises(kestrel.Unavailable):
+                timed.read(["K0001"], timeout=0.2)
+            with pytest.raises(kestrel.Aborted):
+                answered.read(["K0001"], timeout=DEADLINE_S)
+
+
+def test_a_program_does_not_give_way_to_a_daemon_of_another_release(feed, tmp_path):
+    with kestrel.Terminal(feed.terminal_config) as terminal:
+        (door,) = tmp_path.glob("state/**/*.socket")
+        with open(door.with_name(f"{door.parent.name}.claim"), "w") as claim:
+            whole_file = struct.pack("hhqqi4x", fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)  # As 0.5.0 locks it.
+            fcntl.fcntl(claim, fcntl.F_OFD_SETLK, whole_file)
+            time.sleep(2.5)  # A program looks for claims once a second.
+            assert terminal.read(["K0002"], ["bid"], timeout=DEADLINE_S)["K0002"] == {"bid": 2}
+
+
 def test_a_paused_daemon_makes_its_programs_stale(feed, tmp_path):
     with Daemon(feed, tmp_path / "daemon") as daemon, kestrel.Terminal(feed.terminal_config) as terminal:
         watch = terminal.watch(["K0001"], ["bid"])
@@ -211,15 +249,18 @@ import os, socket, sys, kestrel
 terminal = kestrel.Terminal(sys.argv[1])
 snapshot = terminal.pin(2**62)
 terminal.read(["K0001"], timeout=120)
+watch, scan = terminal.watch(["K0001"]), terminal.scan_all("K")
+watch.fileno()
 to_child, to_parent = socket.socketpair()
 if os.fork() == 0:
-    for call in (terminal.status, lambda: terminal.read(["K0002"]), lambda: snapshot.read([], timeout=0)):
+    reads = (lambda: terminal.read(["K0002"]), lambda: snapshot.read([], timeout=0), lambda: next(scan))
+    for call in (terminal.status, terminal.fields, watch.fileno, *reads):
         try:
             call()
         except kestrel.Error as error:
             print(error, flush=True)
     terminal.close()
-    del call, snapshot, terminal
+    del call, watch, scan, snapshot, terminal
     to_child.close()
     to_parent.send(b".")
     to_parent.recv(1)  # Until the parent has ended.
@@ -236,7 +277,7 @@ def test_a_forked_child_is_refused_and_leaves_its_parent_the_terminal_and_the_fo
     own = os.environ | {"PYTHONPATH": str(BUILD / "python")}
     lines = programs.run(sys.executable, "-c", FORKING, either_way, env=own).stdout.splitlines()
     refusal = "a terminal does not survive fork: open another in this process"
-    assert lines == 3 * [refusal] + ["{'K0003': {'volume': 300}}"]
+    assert lines == 6 * [refusal] + ["{'K0003': {'volume': 300}}"]
 
 
 def test_a_python_watch_gives_new_records_whatever_was_done_to_earlier_ones(either_way, feed):

@@ -27,6 +27,7 @@ struct Watch::Inner {
   virtual void start_over() { news.start_over(); }
 
   runtime::WatchNews news;
+  runtime::OwningProcess process;
   std::shared_ptr<runtime::Departures> departures;  ///< Set for one that a Watch holds.
 };
 
@@ -45,12 +46,15 @@ struct Snapshot::Inner {
   }
 
   runtime::EnclosingWait enclosing;
+  runtime::OwningProcess process;
   std::shared_ptr<runtime::Departures> departures;
 };
 
 struct EventStream::Inner {
   virtual ~Inner() = default;
   virtual std::vector<TerminalEvent> next(const Wait& wait) = 0;
+
+  runtime::OwningProcess process;
 };
 
 struct Terminal::Inner {

@@ -47,6 +47,7 @@ Scan Scan::rest() const {
 std::optional<Answer> Scan::next(const Wait& wait) {
   auto& [snapshot, query, flat, read, opening] = *inner_;
   if (!query) return std::nullopt;
+  snapshot->process.refuse_others();
   if (opening.valid()) read = opening.get();
   if (!read) read = snapshot->begin(*query);
   Answer piece = snapshot->give(read, wait);

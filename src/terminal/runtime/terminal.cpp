@@ -94,11 +94,20 @@ void Terminal::with_snapshot(const std::function<void(const Snapshot&)>& functio
   inner_->with_snapshot(function, wait);
 }
 
-FeedInfo Terminal::feed(const Wait& wait) { return inner_->feed(wait); }
+FeedInfo Terminal::feed(const Wait& wait) {
+  inner_->process.refuse_others();
+  return inner_->feed(wait);
+}
 
-TerminalStatus Terminal::status() const { return inner_->status(); }
+TerminalStatus Terminal::status() const {
+  inner_->process.refuse_others();
+  return inner_->status();
+}
 
-EventStream Terminal::events() { return EventStream(inner_->events()); }
+EventStream Terminal::events() {
+  inner_->process.refuse_others();
+  return EventStream(inner_->events());
+}
 
 Answer Watch::read(const Wait& wait) const {
   return inner_->departures->in_turn(false, wait, [&] { return inner_->read(wait); });
@@ -138,12 +147,19 @@ void Watch::start_over() const {
   inner_->start_over();
 }
 
-int Watch::descriptor() const { return inner_->doorbell().descriptor(); }
+int Watch::descriptor() const {
+  inner_->process.refuse_others();
+  return inner_->doorbell().descriptor();
+}
 
 Answer Snapshot::read(const Request& request, const Wait& wait) const {
+  inner_->process.refuse_others();
   return inner_->give(inner_->begin(runtime::to_query(request)), wait);
 }
 
-std::vector<TerminalEvent> EventStream::next(const Wait& wait) { return inner_->next(wait); }
+std::vector<TerminalEvent> EventStream::next(const Wait& wait) {
+  inner_->process.refuse_others();
+  return inner_->next(wait);
+}
 
 }  // namespace kestrel

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "base/os/file.h"
+#include "terminal/sharing/protocol.h"
 
 namespace kestrel::sharing {
 namespace {
@@ -22,6 +23,16 @@ std::optional<os::Descriptor> make_claim(const config::TerminalConfig& config) t
   return std::nullopt;
 }
 
+/// The length of a daemon's lock names its protocol, since it has no door until it has the folder.
+off_t own_claim_length() { return off_t{protocol_digest()} + 1; }
+
+std::optional<off_t> claimed_length(const config::TerminalConfig& config) {
+  const std::optional<os::Descriptor> file = open_claim(config, O_RDONLY);
+  struct flock found = {.l_type = F_RDLCK};
+  if (!file || fcntl(file->get(), F_OFD_GETLK, &found) != 0 || found.l_type == F_UNLCK) return std::nullopt;
+  return found.l_len;
+}
+
 }  // namespace
 
 void expect_daemon(const config::TerminalConfig& config) {
@@ -35,15 +46,15 @@ bool is_daemon_expected(const config::TerminalConfig& config) {
 // Unlike flock, this kind of lock can be tested without being taken.
 std::optional<os::UninheritedDescriptor> claim_for_daemon(const config::TerminalConfig& config) {
   std::optional<os::Descriptor> file = make_claim(config);
-  struct flock whole = {.l_type = F_WRLCK};
-  if (!file || fcntl(file->get(), F_OFD_SETLK, &whole) != 0) return std::nullopt;
+  struct flock claim = {.l_type = F_WRLCK, .l_len = own_claim_length()};
+  if (!file || fcntl(file->get(), F_OFD_SETLK, &claim) != 0) return std::nullopt;
   return os::UninheritedDescriptor(std::move(*file));
 }
 
-bool is_claimed_by_daemon(const config::TerminalConfig& config) {
-  const std::optional<os::Descriptor> file = open_claim(config, O_RDONLY);
-  struct flock whole = {.l_type = F_RDLCK};
-  return file && fcntl(file->get(), F_OFD_GETLK, &whole) == 0 && whole.l_type != F_UNLCK;
+bool is_claimed_by_daemon(const config::TerminalConfig& config) { return claimed_length(config).has_value(); }
+
+bool is_claimed_by_this_release(const config::TerminalConfig& config) {
+  return claimed_length(config) == own_claim_length();
 }
 
 }  // namespace kestrel::sharing

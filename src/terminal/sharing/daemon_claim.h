@@ -18,5 +18,7 @@ bool is_daemon_expected(const config::TerminalConfig& config);
 /// The claim lasts as long as the result. Gives nothing if another daemon has it, or the file cannot be made.
 std::optional<os::UninheritedDescriptor> claim_for_daemon(const config::TerminalConfig& config);
 bool is_claimed_by_daemon(const config::TerminalConfig& config);
+/// Whether that daemon is one that this program can speak to.
+bool is_claimed_by_this_release(const config::TerminalConfig& config);
 
 }  // namespace kestrel::sharing

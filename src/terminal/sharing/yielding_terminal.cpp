@@ -12,10 +12,11 @@ constexpr Duration kBetweenLooksForDaemon = 1s;
 struct Succession {
   /// Makes the call `before`, unless the program's own terminal has ended for the daemon, or does so
   /// meanwhile.
+  template <class Ended = Cancelled>
   auto either(const auto& before, const auto& after) const {
     try {
       if (!has_yielded) return before();
-    } catch (const Cancelled&) {
+    } catch (const Ended&) {
       if (!has_yielded) throw;
     }
     return after();
@@ -77,13 +78,21 @@ class YieldingWatch final : public Watch::Inner {
 class YieldingSnapshot final : public Snapshot::Inner {
  public:
   YieldingSnapshot(std::shared_ptr<const Succession> succession, core::PinStart start)
-      : succession_(std::move(succession)), own_(succession_->own->pin(start)) {}
+      : succession_(std::move(succession)),
+        start_(start),
+        own_(succession_->own->pin(start)),
+        can_move_(start.time || start.with_first_answer) {}
 
   runtime::BegunRead begin(core::Query query) override {
-    runtime::BegunRead read =
-        succession_->either([&] { return own_->begin(std::move(query)); }, abort<runtime::BegunRead>);
-    return [this, read = std::move(read)](const Wait& wait) {
-      return succession_->either([&] { return read(wait); }, abort<Answer>);
+    runtime::BegunRead before =
+        succession_->either([&] { return own_->begin(query); }, [] { return runtime::BegunRead(); });
+    return [this, query = std::move(query), before = std::move(before),
+            after = runtime::BegunRead()](const Wait& wait) mutable {
+      const auto read_attached = [&] {
+        if (!after) after = attached().begin(query);
+        return after(wait);
+      };
+      return succession_->either([&] { return settle_on(before(wait)); }, read_attached);
     };
   }
 
@@ -92,13 +101,28 @@ class YieldingSnapshot final : public Snapshot::Inner {
   }
 
  private:
-  template <class Result>
-  static Result abort() {
-    throw Aborted("the terminal that held the snapshot has given way to a daemon", AbortCause::kTimeMissed);
+  /// All its answers come from one of the two terminals, though another thread may be moving it.
+  Answer settle_on(Answer own_answer) {
+    const std::lock_guard lock(mutex_);
+    if (attached_) throw Cancelled("the snapshot has moved to the daemon");
+    can_move_ = false;
+    return own_answer;
+  }
+
+  Inner& attached() {
+    const std::lock_guard lock(mutex_);
+    if (!can_move_)
+      throw Aborted("the terminal that held the snapshot has given way to a daemon", AbortCause::kTimeMissed);
+    if (!attached_) attached_ = succession_->attached->pin(start_);
+    return *attached_;
   }
 
   std::shared_ptr<const Succession> succession_;
+  core::PinStart start_;
   std::shared_ptr<Inner> own_;
+  std::mutex mutex_;  ///< Guards what follows.
+  bool can_move_;
+  std::shared_ptr<Inner> attached_;
 };
 
 class YieldingEvents final : public EventStream::Inner {
@@ -137,7 +161,10 @@ class YieldingTerminal final : public Terminal::Inner {
     return through<Answer>([&](Inner& terminal) { return terminal.read(query, wait); });
   }
   Stamp transact(const std::function<void(Transaction&)>& function, const Wait& wait) override {
-    return through<Stamp>([&](Inner& terminal) { return terminal.transact(function, wait); });
+    // A read's Cancelled may come out of the function as another error, as it does from Python.
+    return succession_->either<std::exception>(
+        [&] { return succession_->own->transact(function, wait); },
+        [&] { return succession_->attached->transact(function, wait); });
   }
   FeedInfo feed(const Wait& wait) override {
     return through<FeedInfo>([&](Inner& terminal) { return terminal.feed(wait); });
@@ -178,7 +205,7 @@ class YieldingTerminal final : public Terminal::Inner {
     pthread_setname_np(pthread_self(), "kestrel-lookout");
     do {
       if (os::stopped_during(kBetweenLooksForDaemon, stop)) return;
-    } while (!is_claimed_by_daemon(config));
+    } while (!is_claimed_by_this_release(config));
     succession_->has_yielded = true;
     succession_->own->close();
   }
