@@ -175,6 +175,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 ### Open, wholly or in part
 
 - [One large batch makes a channel of a slow link stale](bugs/large-batch-silences-a-slow-channel.md)
+- [A late channel is left behind while its reports queue](bugs/queued-late-channel-left-behind.md)
 - [A forked child keeps its parent's terminal, or hangs on its watch](bugs/forked-child-keeps-the-terminal.md)
 - [A key that was deleted long ago came back without its mark](bugs/forgotten-deleted-key.md)
 - [One of two commands that named the same time got no answer](bugs/two-commands-at-one-time.md)
