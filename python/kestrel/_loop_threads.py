@@ -39,8 +39,14 @@ class LoopThreads:
     def _make(future: Future[Any], call: Callable[[], Any]) -> None:
         if not future.set_running_or_notify_cancel():
             return
+        this_thread.outcome = future
         try:
-            future.set_result(call())
+            result = call()
+            if not future.done():  # The call may have handed its result over already.
+                future.set_result(result)
         except BaseException as error:
-            future.set_exception(error)
+            if not future.done():
+                future.set_exception(error)
             del future  # The error's traceback would keep the call's snapshot or watch in a cycle.
+        del this_thread.outcome
+        this_thread.hand_over = None

@@ -1,7 +1,7 @@
 """The terminal for asyncio. Each call runs on a thread, and cancelling its task cancels it.
 
 Options are those of the calls of the same name in kestrel.terminal. `on_progress` runs on the call's thread.
-If answers keep lapsing on their way to a busy event loop, the loop makes one try itself, which does not wait.
+If a small answer keeps lapsing on its way to a busy event loop, the loop takes what is in hand by itself.
 """
 
 from __future__ import annotations
@@ -11,17 +11,21 @@ import contextlib
 import functools
 import math
 import os
+import threading
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
 from datetime import datetime
 from operator import attrgetter
 from typing import Any, Optional, Union
 
 from kestrel import terminal
-from kestrel._last_check import LastCheck
+from kestrel._last_check import LastCheck, this_thread
 from kestrel._loop_threads import LoopThreads
 from kestrel._native import Canceller, Handle, Wait
 from kestrel.terminal import Keys, Names, Result
 from kestrel.values import Answer, Cancelled, Field, Stamp, Status, Unavailable, Update, Valuation
+
+_MOST_ROWS_ON_THE_LOOP = 100
+_LONGEST_WAIT_FOR_THE_LOOP = 0.5
 
 
 @functools.lru_cache(maxsize=1)
@@ -48,15 +52,42 @@ async def _cancellable(call: Callable[..., Result], *arguments: Any, **options: 
         canceller.cancel()
 
 
+async def _in_order(call: Callable[..., Result], timeout: float, insists: bool) -> Result:
+    """The result is sent to the loop before any later one. If it insists, those wait until it has arrived."""
+    arrived = threading.Event()
+
+    def hand_over(result: Result) -> None:
+        this_thread.outcome.set_result(result)
+        if insists:
+            arrived.wait(_LONGEST_WAIT_FOR_THE_LOOP)
+
+    def work(cancel: Canceller) -> Result:
+        this_thread.hand_over = hand_over
+        return call(timeout=timeout, cancel=cancel)
+
+    try:
+        return await _cancellable(work)
+    finally:
+        arrived.set()
+
+
+def _is_small(result: object) -> bool:
+    """A transaction's result never is, since a user's function makes it."""
+    if isinstance(result, Valuation):
+        return len(result.positions) <= _MOST_ROWS_ON_THE_LOOP
+    return isinstance(result, Answer) and len(result) + len(result.unknown) <= _MOST_ROWS_ON_THE_LOOP
+
+
 async def _checked(
     call: Callable[..., Result], check: LastCheck, stamp_of: Callable[[Result], Stamp] = attrgetter("stamp")
 ) -> Result:
+    check.awaits_turn = False
     has_failed = False
-    while not check.passes(stamp_of(result := await _cancellable(call, timeout=check.time_left))):
-        if has_failed or not check.time_left > 0:
+    while not check.passes(stamp_of(result := await _in_order(call, check.time_left, has_failed))):
+        if _is_small(result) and (has_failed or not check.time_left > 0):
             # The way from a thread to this loop takes too long, so the loop takes what is in hand by itself.
             with contextlib.suppress(Unavailable):
-                return call(timeout=0)
+                return call(timeout=0, on_progress=None)
         has_failed = True
     return result
 
@@ -130,7 +161,8 @@ class Watch:
     def __init__(self, blocking: terminal.Watch) -> None:
         self.blocking = blocking
         self._closed = False
-        self._coming: Optional[asyncio.Task[Optional[Update]]] = None
+        self._taking = threading.Lock()
+        self._unfinished: Optional[object] = None
 
     async def read(self, *, timeout: float = terminal.DEFAULT_TIMEOUT, **options: Any) -> Answer:
         return await _checked(
@@ -140,25 +172,29 @@ class Watch:
     async def next(self, *, timeout: float = terminal.DEFAULT_TIMEOUT) -> Optional[Update]:
         """For one task at a time. After a call that was cancelled, the next update is whole."""
         check = LastCheck(self.blocking._departures, timeout)
-        while (update := await self._next_on_thread(check.time_left)) is not None:
-            # If that was overtaken on its way to this loop, so might the next be.
-            update = check.update(update, self.blocking.start_over) or self.blocking.next(timeout=0)
-            if update is not None or not check.time_left > 0:
+        check.awaits_turn = False
+        was_overtaken = False
+        while (update := await self._next_on_thread(check.time_left, was_overtaken)) is not None:
+            update = check.update(update, self.blocking.start_over)
+            if update is not None or (was_overtaken and not check.time_left > 0):
                 break
+            was_overtaken = True
         return update
 
-    async def _next_on_thread(self, timeout: float) -> Optional[Update]:
-        if self._coming is not None:  # A cancelled call may still take an update, which nobody gets.
-            await asyncio.wait([self._coming])
-            self.blocking.start_over()
-        canceller = Canceller()
-        self._coming = asyncio.create_task(_on_thread(self.blocking.next, timeout=timeout, cancel=canceller))
-        self._coming.add_done_callback(lambda task: task.cancelled() or task.exception())
-        try:
-            update = await asyncio.shield(self._coming)
-        finally:
-            canceller.cancel()
-        self._coming = None
+    async def _next_on_thread(self, timeout: float, insists: bool) -> Optional[Update]:
+        may_have_lost_one = self._unfinished is not None
+        self._unfinished = this_call = object()
+
+        def take(**waiting: Any) -> Optional[Update]:
+            with self._taking:  # A cancelled call may still take an update, which nobody gets.
+                if self._unfinished is not this_call:
+                    return None
+                if may_have_lost_one:
+                    self.blocking.start_over()
+                return self.blocking.next(**waiting)
+
+        update = await _in_order(take, timeout, insists)
+        self._unfinished = None
         return update
 
     def close(self) -> None:

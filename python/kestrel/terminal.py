@@ -10,7 +10,7 @@ from operator import itemgetter
 from typing import Any, Literal, Optional, TypeVar, Union, get_args
 
 from kestrel import _native
-from kestrel._last_check import LastCheck
+from kestrel._last_check import LastCheck, this_thread
 from kestrel._native import Canceller, Departures, Handle, Request, Wait
 from kestrel.values import Answer, Cancelled, Field, Progress, Stamp, Status, Update, Valuation
 
@@ -232,9 +232,11 @@ class Watch:
         After a call that raised, as on Ctrl-C, the next update is whole.
         """
         check = LastCheck(self._departures, timeout)
+        hand_over = this_thread.take_hand_over()
 
         def glance() -> Optional[Update]:
-            return check.update(native.next(Wait(min(left, _GLANCE), cancel, None)), native.start_over)
+            taken = native.next(Wait(min(left, _GLANCE), cancel, None))
+            return check.update(taken, native.start_over, hand_over)
 
         while True:  # In short steps, so that Ctrl-C and close() are noticed.
             left = check.time_left

@@ -187,6 +187,46 @@ def test_an_awaited_read_ends_though_a_gap_comes_each_time_that_the_loop_is_held
     assert OPTION in asyncio.run(run())
 
 
+@pytest.mark.parametrize("kind", ["transact", "read", "watch"])
+def test_no_function_or_large_answer_is_left_to_the_loop_when_it_is_overtaken(desk, monkeypatch, kind):
+    async def run():
+        async with kestrel.aio.Terminal(desk[0], sharing="attached") as terminal:
+            watch = await terminal.watch(KEYS[:500], changes=True)
+            await watch.read()
+            on_thread, stamp_on = kestrel.aio._on_thread, kestrel.values.stamp_on
+            versions, stamps_on_the_loop = [], []
+
+            def newest():
+                return terminal.blocking.read([SHARE]).stamp.version
+
+            async def overtaken(*arguments, **options):
+                result = await on_thread(*arguments, **options)
+                if len(versions) < 3:
+                    versions.append(newest() + 1)
+                    wait_until(lambda: newest() >= versions[-1])
+                return result
+
+            def noted(*members):
+                stamp = stamp_on(*members)
+                if threading.current_thread() is threading.main_thread():
+                    stamps_on_the_loop.append(stamp)
+                return stamp
+
+            with monkeypatch.context() as patch:
+                patch.setattr(kestrel.aio, "_on_thread", overtaken)
+                patch.setattr(kestrel.values, "stamp_on", noted)
+                if kind == "transact":
+                    _, stamp = await terminal.transact(lambda reads: reads.read([SHARE]))
+                elif kind == "read":
+                    stamp = (await terminal.read(KEYS[:500])).stamp
+                else:
+                    stamp = await anext(update.answer.stamp async for update in watch if update.answer)
+            assert stamp.version >= versions[-1]
+            assert stamps_on_the_loop and not any(each is stamp for each in stamps_on_the_loop)
+
+    asyncio.run(run())
+
+
 @pytest.mark.parametrize("kind", ["read", "value"])
 def test_a_later_answer_waits_for_one_that_python_is_still_making(desk, monkeypatch, kind):
     with kestrel.Terminal(desk[0], sharing="attached") as terminal, ThreadPoolExecutor() as pool:

@@ -80,6 +80,12 @@ class AnswerOrder {
     reserve(span);
     return lent_.emplace(Wait::Clock::now());
   }
+  /// Lets a loan last at least until then. Gives false if it is over.
+  bool prolong(Loan loan, Wait::Clock::time_point until) {
+    if (!is_in_force(loan)) return false;
+    reserved_until_ = std::max(reserved_until_, until);
+    return true;
+  }
   /// From now on this thread is held back too.
   void hand_over() {
     if (holder_ == std::this_thread::get_id()) holder_ = {};
@@ -97,8 +103,10 @@ class AnswerOrder {
       return outcome;
     Lock held = lock();
     if (!lent_) return outcome;
-    const Wait::Clock::time_point until = reserved_until_;
-    recalled_.wait_until(held, until, [&] { return reserved_until_ != until; });
+    for (const Loan loan = *lent_; is_in_force(loan);) {
+      const Wait::Clock::time_point until = reserved_until_;
+      recalled_.wait_until(held, until);
+    }
     held.unlock();
     return attempt();
   }
@@ -108,6 +116,10 @@ class AnswerOrder {
 
  private:
   static constexpr auto kTurnOfOthers = std::chrono::milliseconds(20);
+
+  [[nodiscard]] bool is_in_force(Loan loan) const {
+    return lent_ == loan && Wait::Clock::now() < reserved_until_;
+  }
 
   std::atomic<std::uint64_t>* advances_;
   std::timed_mutex watches_;

@@ -11,6 +11,7 @@ constexpr auto kLeastWaitToDepart = std::chrono::seconds(1);
 constexpr auto kBetweenLooksAtPlaces = std::chrono::milliseconds(50);
 
 thread_local const Departures* working_for = nullptr;
+thread_local Departures* last_asked = nullptr;
 
 }  // namespace
 
@@ -29,9 +30,16 @@ bool Departures::is_at_work() const { return working_for == this; }
 
 void Departures::give_up_place() {
   process_.refuse_others();
+  last_asked = this;
   if (!is_at_work()) return;
   const std::lock_guard lock(mutex_);
   leave();
+}
+
+void Departures::take_place(const Stamp& stamp) {
+  if (last_asked == nullptr || last_asked != working_for) return;
+  const std::lock_guard lock(last_asked->mutex_);
+  last_asked->places_[std::this_thread::get_id()] = {position_of(stamp)};
 }
 
 [[gnu::hot]] bool Departures::passes_at_once(Stamp& stamp, bool pinned, const Wait& wait) {

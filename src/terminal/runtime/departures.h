@@ -41,6 +41,9 @@ class Departures {
   bool passes_at_once(Stamp& stamp, bool pinned, const Wait& wait);
   /// Call before anything that may wait. Throws Refused in a forked child.
   void give_up_place();
+  /// Takes the place for this thread's current call, if that is part of a Work. Call it under the order's
+  /// lock.
+  static void take_place(const Stamp& stamp);
 
   [[nodiscard]] bool is_at_work() const;
   [[nodiscard]] bool has_turn(const Stamp& stamp);

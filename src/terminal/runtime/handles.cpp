@@ -47,7 +47,12 @@ Answer OwnWatch::read(const Wait& wait) {
 }
 
 std::optional<WatchUpdate> OwnWatch::next(const Wait& wait) {
-  return follow(wait, [this](Attempt<Answer> outcome) { return news.tell(std::move(outcome)); });
+  return follow(wait, [this](Attempt<Answer> outcome) {
+    std::optional<WatchUpdate> update = news.tell(std::move(outcome));
+    // A read that has queued for the lock would else overtake it, and the watch would have to start over.
+    if (update && update->answer) Departures::take_place(update->answer->stamp);
+    return update;
+  });
 }
 
 bool OwnWatch::is_refused() {

@@ -12,7 +12,7 @@ struct GuestSession {
     Lease lease;
     std::shared_ptr<Snapshot::Inner> snapshot;
     std::shared_ptr<HostedWatch> watch;
-    std::unique_ptr<Hold> hold;
+    std::shared_ptr<Hold> hold;
     std::optional<Timestamp> time;
   };
 
@@ -115,21 +115,50 @@ class GuestService {
   }
 
   Answer read_pinned(ReadCall call, const Wait& wait) {
+    std::weak_ptr<Hold> made;
+    if (call.hold > 0s) {
+      made = runtime::Waiter(premises_.terminal.notifier(), wait).until([&] { return try_to_hold(call); });
+    }
     const std::shared_ptr<Snapshot::Inner> snapshot = find(call.snapshot, &GuestSession::Object::snapshot);
-    const runtime::BegunRead read = snapshot->begin(std::move(call.query));
-    if (call.hold <= 0s) return read(wait);
-    runtime::SharedState& state = *premises_.terminal.state();
-    set_hold(call.snapshot, std::make_unique<Hold>(state, call.hold, wait));
-    Answer first = read(wait);
-    const auto lock = state.order.lock();
-    state.order.hand_over();
-    return first;
+    Answer given = snapshot->begin(std::move(call.query))(wait);
+    if (call.hold > 0s) {
+      runtime::AnswerOrder& order = premises_.terminal.state()->order;
+      const auto lock = order.lock();
+      order.hand_over();
+    }
+    if (const std::shared_ptr<Hold> hold = made.lock()) offer(hold);
+    return given;
   }
 
-  void set_hold(ObjectId snapshot, std::unique_ptr<Hold> hold) {
+  /// Shares the hold that is in force, or else makes one and gives that.
+  runtime::Attempt<std::weak_ptr<Hold>> try_to_hold(const ReadCall& call) {
+    const std::shared_ptr<Snapshot::Inner> own = find(call.snapshot, &GuestSession::Object::snapshot);
+    std::unique_lock lock(premises_.mutex);
+    const std::shared_ptr<Hold> offered = premises_.hold.lock();
+    lock.unlock();
+    if (offered && offered->share(call.hold)) {
+      set_hold(call.snapshot, offered);
+      return std::weak_ptr<Hold>();
+    }
+    const std::shared_ptr<Hold> made = Hold::take(*premises_.terminal.state(), call.hold, own);
+    if (!made) return runtime::contended();
+    set_hold(call.snapshot, made);
+    return std::weak_ptr<Hold>(made);
+  }
+
+  /// Others may share a hold once its first answer has fixed the version.
+  void offer(const std::shared_ptr<Hold>& hold) {
+    const std::lock_guard lock(premises_.mutex);
+    premises_.hold = hold;
+    premises_.terminal.notifier().post();
+  }
+
+  void set_hold(ObjectId snapshot, std::shared_ptr<Hold> hold) {
     const std::lock_guard lock(session_->mutex);
-    if (const auto found = session_->objects.find(snapshot); found != session_->objects.end())
-      found->second.hold.swap(hold);
+    const auto found = session_->objects.find(snapshot);
+    if (found == session_->objects.end()) return;
+    if (hold) found->second.snapshot = hold->snapshot();
+    found->second.hold.swap(hold);
   }
 
   void answer(const FinishCall& call) {

@@ -14,6 +14,7 @@ inline constexpr std::size_t kMostBytesInTransit = std::size_t{256} << 20U;
 inline constexpr std::size_t kMostBoardBytes = std::size_t{128} << 20U;
 
 /// The watches and snapshots of one guest. They end with its last connection.
+class Hold;
 struct GuestSession;
 
 /// What a host's connections share.
@@ -26,8 +27,9 @@ struct Premises {
   Allowance board_bytes{kMostBoardBytes};
   BoardKeeper boards{*terminal.state(), bulletin};
   std::mutex decoding;
-  std::mutex mutex;  ///< Guards `sessions`.
+  std::mutex mutex;  ///< Guards `sessions` and `hold`.
   std::map<std::pair<uid_t, std::uint64_t>, std::weak_ptr<GuestSession>> sessions;
+  std::weak_ptr<Hold> hold;  ///< The last that was offered for sharing.
 
   [[nodiscard]] std::size_t guests();
   [[nodiscard]] bool hosts_pin_within(Timestamp from, Timestamp until);

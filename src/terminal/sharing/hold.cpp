@@ -1,17 +1,24 @@
 #include "terminal/sharing/hold.h"
 
-#include "terminal/runtime/waiter.h"
-
 namespace kestrel::sharing {
+namespace {
 
-Hold::Hold(runtime::SharedState& state, Duration span, const Wait& wait)
-    : state_(state),
-      loan_(
-          runtime::Waiter(state.notifier, wait).until([&]() -> runtime::Attempt<runtime::AnswerOrder::Loan> {
-            const auto lock = state.order.lock();
-            if (!state.order.may_reserve()) return runtime::contended();
-            return state.order.lend(std::min<Duration>(span, std::chrono::seconds(1)));
-          })) {}
+constexpr Duration kLongestLoan = std::chrono::seconds(1);
+
+}  // namespace
+
+std::shared_ptr<Hold> Hold::take(runtime::SharedState& state, Duration span,
+                                 std::shared_ptr<Snapshot::Inner> snapshot) {
+  const auto lock = state.order.lock();
+  if (!state.order.may_reserve()) return nullptr;
+  return std::make_shared<Hold>(state, state.order.lend(std::min(span, kLongestLoan)), std::move(snapshot));
+}
+
+bool Hold::share(Duration span) {
+  const auto lock = state_.order.lock();
+  return state_.order.prolong(
+      loan_, std::min(Wait::Clock::now() + std::min(span, kLongestLoan), loan_ + kLongestLoan));
+}
 
 Hold::~Hold() {
   const auto lock = state_.order.lock();

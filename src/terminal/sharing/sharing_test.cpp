@@ -311,6 +311,42 @@ TEST_F(Guests, ATransactionThatIsStuckLetsTheOthersGoOn) {
   EXPECT_GE(runs, 3);
 }
 
+TEST_F(Guests, OvertakenTransactionsOfTwoProgramsRunAgainTogether) {
+  Terminal other(feed.file());
+  const auto overtake = [&](std::uint64_t version) {
+    wait_until([&] { return host->read(moving_bids(), kPatience).stamp.version > version; });
+  };
+  // The outer function's second run begins within the inner one's, when the feed has moved on. A hold lasts
+  // a second at most, so a slow machine may need several tries.
+  wait_until([&] {
+    std::atomic<std::uint64_t> held = 0;
+    std::atomic<bool> done = false;
+    std::jthread holder;
+    int inner_runs = 0;
+    const auto inner = [&](Transaction& reads) {
+      const std::uint64_t version = reads.read(moving_bids()).stamp.version;
+      if (++inner_runs == 1) {
+        overtake(version);
+        std::this_thread::sleep_for(500ms);  // This earns it the longest hold.
+      } else if (inner_runs == 2) {
+        wait_for_version(*host, version + 1);
+        held = version;
+        wait_until([&] { return done.load(); });
+      }
+    };
+    const auto outer = [&](Transaction& reads) {
+      std::ignore = reads.read(moving_bids());
+      if (holder.joinable()) return;
+      holder = std::jthread([&] { other.transact(inner, kPatience); });
+      wait_until([&] { return held != 0; });
+    };
+    const Stamp stamp = guest.transact(outer, kPatience);
+    done = true;
+    holder.join();
+    return stamp.version == held;
+  });
+}
+
 TEST_F(Guests, OneTakesOverWhenAProgramThatHostsEnds) {
   Terminal other(feed.file());
   wait_until([&] { return host->status().reading("attached_programs") == 2; });
