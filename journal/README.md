@@ -180,8 +180,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A key that was deleted long ago came back without its mark](bugs/forgotten-deleted-key.md)
 - [One of two commands that named the same time got no answer](bugs/two-commands-at-one-time.md)
 - [SCAN could miss keys](bugs/023-scan-misses-keys.md)
-- [An overtaken asyncio call does its work on the event loop](bugs/awaited-work-runs-on-the-loop.md)
-- [Attached transactions starve each other](bugs/attached-transactions-starve.md)
 - [A result that was worked on could leave after one of a later version](bugs/overtaken-results.md)
 - [Old copies of disks lose writes without notice](bugs/old-copies-lose-writes-unnoticed.md)
 - [Two histories with one lineage number were not told apart](bugs/two-histories-with-one-number.md)
@@ -300,6 +298,8 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Mended
 
+- [An overtaken asyncio call does its work on the event loop](bugs/awaited-work-runs-on-the-loop.md)
+- [Attached transactions starve each other](bugs/attached-transactions-starve.md)
 - [Giving way to a daemon could cancel a transaction, or end a program's answers](bugs/giving-way-to-a-daemon.md)
 - [A forked child hung on some of what it inherits](bugs/forked-child-hangs-on-a-scan.md)
 - [A dead relay's last answer hid its death for a moment](bugs/dead-relays-last-answer.md)

@@ -1,4 +1,4 @@
-# Attached transactions starve each other (open)
+# Attached transactions starve each other
 
 **Found by** a model tester, on real processes. It came with [the fix for overtaken results](overtaken-results.md).
 
@@ -7,4 +7,9 @@ another program's read with a timeout of 0 had blocked for up to 206 ms. Before 
 
 **Cause.** An overtaken function runs again under a hold of its own. A terminal grants one hold at a time, rests for as long as that lasted, and keeps no queue.
 
-**No fix was tried,** and no test shows it.
+**Fix.** A function that runs again shares any hold that is in force, and reads the same snapshot. The hold ends with the last of them, or a second after it began.
+In one run of the same load none failed, and the slowest call took 0.78 s.
+
+**Cost.** Holds still take up to half of the time. The read with a timeout of 0 blocked for up to 383 ms, and for 7.8 s of 15 in all.
+
+**Test.** `Guests.OvertakenTransactionsOfTwoProgramsRunAgainTogether`.

@@ -11,7 +11,7 @@ overtaken by a call that overlapped it. On one event loop, that made a single th
 |---|---|
 | An attached `transact` | It ends by asking its host whether a later version has left. If so it runs again, and the host holds later versions back meanwhile, for at most 1 s and half of the time. It watches the keys that it had to wait for. |
 | A valuation or a Python answer | It holds a place in `Departures` while it is made, and the same `Terminal`'s later answers wait. One that is overtaken all the same is made again. |
-| An awaited answer | The event loop checks the order. After two failures it takes what is in hand by itself, which also ends a read whose every answer met a gap on the way. |
+| An awaited answer | The event loop checks the order. After two failures it takes a [small answer](awaited-work-runs-on-the-loop.md) by itself, which also ends a read whose every answer met a gap on the way. |
 
 **Not built.** Checking the order only at the end would starve any result that takes longer than a version. Reserving the terminal for each would have valuations run one at a time.
 
