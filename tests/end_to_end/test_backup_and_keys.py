@@ -203,6 +203,12 @@ def test_a_server_with_a_retired_key_neither_sends_nor_vouches(make_feed, tmp_pa
         wait_until(lambda: bid_of(answers()[-1]) == "6.00", "the update")
 
 
+def leave_only(key, stopped):
+    """With its spare key, a server would mend itself within a second."""
+    install(key, stopped)
+    (stopped.bundle / "signing.key.spare").unlink(missing_ok=True)
+
+
 def test_a_lone_server_remembers_that_its_key_is_retired(make_feed, tmp_path):
     feed = make_feed()
     server = feed.servers[0]
@@ -210,7 +216,7 @@ def test_a_lone_server_remembers_that_its_key_is_retired(make_feed, tmp_path):
     install(rotate(feed, tmp_path / "new.key"), server)
     wait_until(lambda: server.status()["air"]["key_serial"] == 2, "the new key")
     server.stop()
-    install(old_key, server)
+    leave_only(old_key, server)
     (server.data / "highest-air").unlink(missing_ok=True)
     server.start()
     wait_until(lambda: server.status().get("role") == "standby", "the restart")
@@ -374,7 +380,7 @@ def test_a_restore_on_offline_bundles_establishes_the_current_key(make_feed, tmp
     feed.kill()
     for server in feed.servers:
         shutil.rmtree(server.data)
-        install(old_key, server)
+        leave_only(old_key, server)
 
     restore = ("restore", "--config", first.config, "--confirm-off", "s2,s3")
     for arguments, message in [
