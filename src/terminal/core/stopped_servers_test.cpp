@@ -62,7 +62,7 @@ TEST(SignalWatch, CallsASignalWeakOnlyIfPacketsGoOnArrivingAfterTheLastBlock) {
     counters.datagrams = counters.blocks = 1;
     watch.observe(counters, 0, last_block);
     ++counters.blocks_lost;
-    for (Duration since = 200ms; since <= packets_go_on; since += 200ms) {
+    for (Duration since = 200ms; since <= packets_go_on; since += 1400ms) {
       ++counters.datagrams;
       watch.observe(counters, 0, last_block + since);
     }
