@@ -28,7 +28,10 @@ void try_input(ByteView input) {
   Reader in(input);
   const int kind = in.fixed<std::uint8_t>() % 3;
   if (kind == 0) {
-    const sequencer::Entry entry = sequencer::decode_entry(in.rest());
+    sequencer::Entry entry = sequencer::decode_entry(in.rest());
+    // That mark stands for the format that was read, and entries are written only in today's.
+    insist(entry.is_outdated == (input[1] < 7), "an entry has the wrong mark for its format");
+    entry.is_outdated = false;
     insist(sequencer::decode_entry(sequencer::encode_entry(entry)) == entry,
            "an entry changes when it is written and read");
   } else if (kind == 1) {
