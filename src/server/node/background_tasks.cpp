@@ -104,7 +104,10 @@ void send_heartbeats(NodeContext& node, const std::string& name, peers::PeerClie
 }
 
 void save_what_was_heard(NodeContext& node, const std::stop_token& stop) {
-  for (; !stop.stop_requested(); os::pause(stop, sequencer::kHeartbeatLifetime)) node.highest_air.save();
+  for (; !stop.stop_requested(); os::pause(stop, sequencer::kHeartbeatLifetime)) {
+    node.highest_air.save();
+    node.sending.save_known_relays(node.warnings);
+  }
 }
 
 }  // namespace

@@ -69,10 +69,16 @@ NodeContext::NodeContext(const settings::ServerConfig& settings, etcd_log::Repli
       log(replicated_log),
       trimmer(log, trimmed),
       checkpoints(config, warnings, for_each),
+      witnesses(config.witnesses,
+                [this] {
+                  return node_status.role() == failover::Role::kBroadcaster ? deliveries.last_with_receipts()
+                                                                            : 0;
+                }),
       sending(config, transmitter, uplinks, peers, warnings,
-              [this] {
-                return status::witness_reports(witnesses.testimonies(), node_status.get(), os::local_now());
-              }),
+              {[this] {
+                 return status::witness_reports(witnesses.testimonies(), node_status.get(), os::local_now());
+               },
+               std::bind_front(&SharedParts::review_deliveries, this)}),
       listening(config.air.monitor, monitor, uplinks, awaited_report) {}
 
 void NodeContext::put_versions_first() const {

@@ -46,7 +46,7 @@ struct NodeContext : Lender, engine::SharedParts {
   std::atomic<Version> trimmed = 0;  ///< How far this server has trimmed the log.
   etcd_log::LogTrimmer trimmer;
   Checkpointer checkpoints;
-  status::Witnesses witnesses{config.witnesses};
+  status::Witnesses witnesses;
   uplink::SendingThread sending;
   uplink::ListeningThread listening;
 };

@@ -50,6 +50,7 @@ void take_channels(const nlohmann::json& status, Testimony& testimony) {
     testimony.channels.add(channel);
     if (own.at("state") == "live") {
       testimony.live.add(channel);
+      testimony.versions[channel] = own.at("version").get<Version>();
       testimony.patience[channel] = kConvincingStaleReplies;
     } else {
       wear(channel, own.at("cause"));
@@ -92,6 +93,11 @@ std::string Testimony::trouble(Lineage present, FeedTime now) const {
   return time < now - kOnAirDeadline ? "hears the air too late" : "";
 }
 
+bool Testimony::is_about_to_read(Version version) const {
+  const auto lags = [&](const auto& channel) { return channel.second < version; };
+  return !behind.empty() && live == channels && std::ranges::any_of(versions, lags);
+}
+
 std::vector<failover::WitnessReport> witness_reports(std::span<const Testimony> testimonies,
                                                      const failover::NodeStatus& server, Instant now) {
   if (testimonies.empty() || server.role < failover::Role::kStandby || !server.barred.empty()) return {};
@@ -112,6 +118,10 @@ std::vector<failover::WitnessReport> witness_reports(std::span<const Testimony> 
     by_destination[one.behind].read |= said.read;
     by_destination[one.behind].unread |= said.unread;
     by_destination[one.behind].gaps.insert(one.gaps.begin(), one.gaps.end());
+    for (const ChannelIndex channel : one.channels) {
+      Version& newest = by_destination[one.behind].versions[channel];
+      if (said.read.has(channel)) newest = std::max(newest, one.versions.at(channel));
+    }
   }
   std::vector<failover::WitnessReport> reports(1);
   if (any_reads && !any_rejects) {
@@ -120,7 +130,8 @@ std::vector<failover::WitnessReport> witness_reports(std::span<const Testimony> 
     reports.front().unread = ChannelSet::every();
   }
   for (const auto& [address, said] : by_destination)
-    reports.push_back({address, said.read, said.unread - said.read, said.gaps});
+    reports.push_back(
+        {address, said.read, said.unread - said.read, said.gaps, said.versions, server.lineage});
   return reports;
 }
 

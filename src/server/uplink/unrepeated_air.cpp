@@ -18,7 +18,8 @@ constexpr double kFewestRecent = 64;
 }  // namespace
 
 void UnrepeatedAir::sent(Sent datagram) {
-  while (!sent_.empty() && datagram.time - sent_.front().time > kLongestWaitForAnswer) sent_.pop_front();
+  for (; !sent_.empty() && datagram.time - sent_.front().time > kLongestWaitForAnswer; sent_.pop_front())
+    lost_until_ = sent_.front().time;
   last_sent_ = datagram.time;
   unvouched_since_ = unvouched_since_.value_or(datagram.time);
   sent_.push_back(std::move(datagram));
@@ -32,8 +33,14 @@ std::vector<Bytes> UnrepeatedAir::answered(const wire::RelayAnswer& answer) {
 
   std::list<Sent> stretch;
   stretch.splice(stretch.end(), sent_, sent_.begin(), std::next(last));
-  if (is_lost(stretch, answer.repeated - std::exchange(repeated_before_, answer.repeated))) return {};
-  if (recent_surplus_ >= 0) unvouched_since_.reset();
+  if (is_lost(stretch, answer.repeated - std::exchange(repeated_before_, answer.repeated))) {
+    lost_until_ = judged_until_;
+    return {};
+  }
+  if (recent_surplus_ >= 0) {
+    vouched_until_ = judged_until_;
+    unvouched_since_.reset();
+  }
   std::vector<Bytes> repeated;
   for (const Sent& each : stretch) {
     if (each.datagram && !each.datagram->empty()) repeated.push_back(std::exchange(*each.datagram, {}));
@@ -55,6 +62,11 @@ bool UnrepeatedAir::is_lost(const std::list<Sent>& stretch, std::uint64_t repeat
 
 bool UnrepeatedAir::awaits_answer(Instant now) const {
   return !sent_.empty() && now - sent_.back().time <= kLongestWaitForAnswer;
+}
+
+Instant UnrepeatedAir::unanswered_since() const {
+  const auto oldest = std::ranges::find_if(sent_, [](const Sent& each) { return each.size > 0; });
+  return oldest != sent_.end() ? oldest->time : Instant::max();
 }
 
 bool UnrepeatedAir::is_held_up(Instant now) const {

@@ -27,6 +27,11 @@ class UnrepeatedAir {
   [[nodiscard]] bool awaits_answer(Instant now) const;
   /// The air is being sent, and lately little or none of it has been vouched for.
   [[nodiscard]] bool is_held_up(Instant now) const;
+  /// When the last datagram was sent that it has vouched for, and the last that it has lost.
+  [[nodiscard]] Instant vouched_until() const { return vouched_until_; }
+  [[nodiscard]] Instant lost_until() const { return lost_until_; }
+  /// When the oldest was sent that it should count, and has not yet answered for.
+  [[nodiscard]] Instant unanswered_since() const;
 
  private:
   bool is_lost(const std::list<Sent>& stretch, std::uint64_t repeated);
@@ -35,6 +40,8 @@ class UnrepeatedAir {
   std::uint64_t repeated_before_ = 0;
   double recent_surplus_ = 0;  ///< Of the bytes that were repeated over those that were not.
   Instant judged_until_;
+  Instant vouched_until_;
+  Instant lost_until_;
   Instant last_sent_;
   std::optional<Instant> unvouched_since_;
 };
