@@ -48,7 +48,7 @@ TEST_F(ResavedFiles, TheFeedsOwnNumbersAreNotReplacedByTheirRoundings) {
 
 TEST_F(ResavedFiles, PricesInAnotherCurrencyAreRefused) {
   feed.roll(thirty_closes(std::identity()));
-  for (const double factor : {25.0, -1.0, 0.92, 1.27, 2.0, 1 / 7.8}) {
+  for (const double factor : {25.0, -1.0, 0.3, 0.92, 1.27, 2.0, 1 / 7.8}) {
     const std::string file = thirty_closes([&](int close) { return static_cast<int>(close * factor); });
     EXPECT_EQ(objection_to([&] { feed.load(file); }), Objection::kOtherUnit) << factor;
   }
