@@ -293,6 +293,7 @@ Work Session::dated(Work work) const {
   work.batch.received = arrival_.received;
   work.batch.open_until = arrival_.open_until;
   work.batch.round_trip = arrival_.round_trip;
+  if (!pipeline_.has_answered_write()) work.batch.opening = arrival_.opening;
   return work;
 }
 

@@ -96,6 +96,10 @@ void AdmissionQueue::forget_old_ends(Instant now) {
   }
 }
 
+void AdmissionQueue::for_each(const std::function<void(const Waiting&)>& visit) const {
+  for (const auto& [key, queue] : queues_) std::ranges::for_each(queue.batches, std::cref(visit));
+}
+
 bool AdmissionQueue::has_ended(const Waiting& batch) const {
   return ended_.contains(batch.submission.connection()) ||
          batch.submission.ticket < origins_.at(batch.submission.origin).first_open;

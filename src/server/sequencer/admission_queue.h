@@ -64,6 +64,7 @@ class AdmissionQueue {
   /// be uncoupled, and is then asked of each write.
   std::vector<Waiting> take_older_than(Instant limit, std::size_t most, const Test& wanted);
 
+  void for_each(const std::function<void(const Waiting&)>& visit) const;
   /// Whether its connection is known to have ended.
   [[nodiscard]] bool has_ended(const Waiting& batch) const;
   /// When its connection was certainly still open.

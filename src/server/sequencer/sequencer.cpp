@@ -204,7 +204,7 @@ std::vector<Waiting> Sequencer::choose(const store::ChannelStores& store, const 
     if (weight > 0 && weight + batch.submission.weight > std::min(most_weight_, admission.budget))
       return false;
     weight += batch.submission.weight;
-    if (verdict == kMayCommit) closed_connections_.chosen(batch);
+    if (verdict == kMayCommit) closed_connections_.chosen(batch, waiting_);
     verdicts.push_back(verdict);
     return true;
   };
@@ -279,7 +279,7 @@ bool Sequencer::uncouple_where(std::vector<Waiting>& batches, const store::Chann
     } else {
       for (Waiting& write : uncouple(batch)) {
         route(write, store);
-        closed_connections_.chosen(batches.emplace_back(std::move(write)));
+        closed_connections_.chosen(batches.emplace_back(std::move(write)), waiting_);
         ++uncoupled;
       }
     }
@@ -439,7 +439,7 @@ void Sequencer::refuse_overdue(Proposal& proposal, const store::ChannelStores& s
     // While publishing is closed the log may not be trimmed, so no rows go into it.
     const bool may_log = admission.closed.empty() ? !awaits_log(batch, now) : !reads(batch);
     if (bytes <= most_bytes && may_log && !batch.submission.batch->spoilt)
-      first = answer_to_repeat(retries, *batch.submission.batch);
+      first = answer_to_repeat(retries, *batch.submission.batch, &store);
     if (first) {
       bytes += batch.submission.weight + bytes_read_by(*first);
       drop_unasked_rows(*first, *batch.submission.batch);
