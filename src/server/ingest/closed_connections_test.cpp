@@ -118,6 +118,7 @@ class ClosedConnection : public testing::Test {
   void commit() {
     committed_at = now;
     sequencer::Proposal proposal = sequencer->proposal(store, retries, admission, now);
+    signs_of_life += proposal.signs_of_life.size();
     Changes changes;
     report_codec::decode_report(store.schema(), proposal.changes[0], changes);
     store.apply(changes);
@@ -168,6 +169,7 @@ class ClosedConnection : public testing::Test {
   bool follows_log = true;  ///< Of the server that takes over next.
   sequencer::Admission admission{100'000, 100'000};
   std::string publisher;
+  std::size_t signs_of_life = 0;
   Epoch epoch = 0;
   Instant now{1h};
   Instant committed_at;
@@ -666,6 +668,24 @@ TEST(OriginClock, BoundsTheOtherClockWhateverIsLateOrSentTwice) {
   take(2000ms, 60s + 1ms, true);
   take(2002ms, 60s + 1ms, true);
   expect_within(2s, 62s + kOffset, 2ms);
+}
+
+TEST_F(ClosedConnection, AWriteThatNeverReachesTheBroadcasterIsRefused) {
+  servers[1].cut = true;
+  const Reply reply = write(connect(1), 1);
+  pass(10s);
+  ASSERT_TRUE(*reply);
+  expect_failure("unknown", [&] { EXPECT_NE(*reply, Status::kUnknown) << "its outcome is unknown"; });
+}
+
+using ForwardedPing = ClosedConnection;
+
+TEST_F(ForwardedPing, IsNoSignOfLifeIfItHasWaitedAtItsServer) {
+  for (const Duration waited : {500ms, 27'000ms}) {
+    send(connect(1), {.alive = true, .publisher_id = 7}, now - waited);
+    pass(100ms);
+    EXPECT_EQ(signs_of_life, 1);
+  }
 }
 
 struct Train : ClosedConnection {

@@ -23,6 +23,12 @@ Decision decide(const Waiting& batch, publishers::Receipt receipt) {
 
 bool reads(const Waiting& batch) { return batch.submission.batch->commands.reads() > 0; }
 
+/// Wherever it waited since it reached a server's machine, it says nothing of the present.
+bool is_old_ping(const Waiting& waiting) {
+  const Batch& batch = *waiting.submission.batch;
+  return batch.alive && waiting.arrived - waiting.latest > kMostLag && !has_writes(batch);
+}
+
 double share(std::size_t part, std::size_t whole) {
   return static_cast<double>(part) / static_cast<double>(std::max<std::size_t>(whole, 1));
 }
@@ -153,7 +159,8 @@ void Sequencer::account(Proposal& proposal, const Admission& admission, Instant 
     closed_connections_.committed(proposal.spent[at]);
     const Batch& batch = *committed.emplace_back(&proposal.spent[at].submission)->batch;
     const bool is_repeat = batch.sequence && !proposal.decisions[at].remember;
-    if (!is_repeat) publishers::note_sign_of_life(proposal.signs_of_life, batch);
+    if (!is_repeat && !is_old_ping(proposal.spent[at]))
+      publishers::note_sign_of_life(proposal.signs_of_life, batch);
     // Only its digest shows that a repeat names the keys that its first try did.
     const bool names_its_keys = !is_repeat || (batch.digest != 0 && !batch.spoilt);
     if (proposal.changes.size() > 1 && names_its_keys)
@@ -419,12 +426,15 @@ std::string Sequencer::hindrance(ChannelSet channels, const Schema& schema,
 void Sequencer::refuse_overdue(Proposal& proposal, const store::ChannelStores& store,
                                const RetryTable& retries, const Admission& admission, Instant now) {
   std::string reason = hindrance(store.channels(), store.schema(), admission);
-  ChannelSet hindered = admission.closed.empty() ? closed_channels(admission) : ChannelSet::every();
-  hindered |= short_of_room_;
+  const ChannelSet closed = admission.closed.empty() ? closed_channels(admission) : ChannelSet::every();
+  const ChannelSet hindered = closed | short_of_room_;
   // Those of other channels only wait behind these, and get their turn once these have gone.
   const auto is_overdue = [&](Waiting& batch) {
     route(batch, store);
-    if (now - batch.arrived > kQueueWaitLimit || hindered.covers(store.channels())) return true;
+    if (now - batch.arrived > kQueueWaitLimit) return true;
+    // Its turn has come at last, and the room that it needs may take longer than the usual wait to gather.
+    if (batch.passed_over && batch.credit > 0 && !batch.channels.meets(closed)) return false;
+    if (hindered.covers(store.channels())) return true;
     const bool is_hindered = batch.channels.meets(hindered);
     batch.must_uncouple = batch.submission.batch->is_train && is_hindered && !hindered.covers(batch.channels);
     return is_hindered;
