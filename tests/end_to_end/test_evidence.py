@@ -251,6 +251,17 @@ def test_no_write_is_acknowledged_once_any_relay_has_hung(make_feed, beside):
                 assert acknowledged is None
 
 
+@pytest.mark.parametrize("port", [9101, 9102])
+def test_a_third_lost_on_the_way_to_any_relay_stops_publishing(make_feed, port):
+    feed = make_feed(start=False)
+    set_air(feed, f'destinations = ["{NEAR}"]')
+    with relay(NEAR, "--to", FAR), relay(FAR, "--to", SITE_GROUP, "--interface", "lo"):
+        feed.start()
+        with dropping(f"udp dport {port} numgen random mod 100 < 35"):
+            wait_until(lambda: refuses(feed, "repeats too little"), "refusals")
+        wait_until(lambda: write(feed), "publishing to resume")
+
+
 def test_no_write_is_acknowledged_once_the_only_witness_is_cut_off(make_feed, tmp_path):
     feed = make_feed(servers=3, start=False)
     set_air(feed, f'destinations = ["{DESK}"]')

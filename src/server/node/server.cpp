@@ -164,7 +164,7 @@ std::vector<std::string> Server::reload(const settings::ServerConfig& config) {
   if (const std::shared_ptr<const Schema> schema = node.state_machine.schema())
     settings::check_room_for_channels(config.air.settings, schema->channels);
   node.transmitter.reload(uplink::read_air_setup(config));
-  node.sending.make_optional(config.air.optional);
+  node.sending.reload(config.air);
   node.access.reload(config);
   const std::scoped_lock lock(parts_->air_mutex);
   parts_->latest_air = config.air;

@@ -110,7 +110,9 @@ std::string Destination::explain(Instant now) const {
            "gone for good, start the relay with other outputs";
   if (answers.channels().empty()) return "the relay cannot pass the air on, and its log says why";
   if (health.goes_unwitnessed(now)) return "no witness behind it hears anything, or none answers";
-  return answers.lossy(now) ? "the relay repeats under half of what is sent to it" : cause;
+  return answers.lossy(now) ? "the relay repeats too little of what is sent to it. Check the way to it and "
+                              "its --rate, or raise `design_loss`"
+                            : cause;
 }
 
 }  // namespace kestrel::uplink

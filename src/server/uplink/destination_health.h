@@ -44,7 +44,7 @@ class DestinationHealth {
   void compare_with_others(bool lossy, bool repeating) { answers_.compare_with_others(lossy, repeating); }
   void remember(wire::FurtherRelays known) { answers_.remember(known); }
   /// An answer outdates every ICMP error.
-  void answered(wire::RelayAnswer answer, Instant now);
+  void answered(wire::RelayAnswer answer, Instant now, bool keeps_losing = false);
   /// An earlier probe has left this machine.
   void probe_left(Instant now);
   /// Call whenever the real air is sent, after failed() or accepted(). The counts are of datagrams.

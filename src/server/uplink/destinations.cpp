@@ -158,7 +158,8 @@ void Destinations::review(const failover::Reach& all, Instant now) {
     health.review(all, now);
     if (destination.parsed.is_multicast()) continue;
     take_answer(destination, now);
-    if (const auto answer = std::exchange(destination.answer, std::nullopt)) health.answered(*answer, now);
+    if (const auto answer = std::exchange(destination.answer, std::nullopt))
+      health.answered(*answer, now, destination.unrepeated.keeps_losing());
     for (const auto& [address, known] : all.further) {
       if (address == destination.address) health.remember(known);
     }
@@ -205,8 +206,11 @@ void Destinations::watch_carriers(const std::stop_token& stop) {
   } while (!os::stopped_during(2 * kProbeInterval, stop));
 }
 
-void Destinations::make_optional(std::span<const std::string> addresses) {
-  for (Destination& destination : destinations_) destination.is_optional = names(addresses, destination);
+void Destinations::configure(std::span<const std::string> optional, double most_loss) {
+  for (Destination& destination : destinations_) {
+    destination.is_optional = names(optional, destination);
+    destination.unrepeated.bear(most_loss);
+  }
 }
 
 ByChannel<Version> Destinations::vouched(Lineage lineage, const HeardVersions& heard, Instant now) const {
@@ -234,6 +238,12 @@ Instant Destinations::lost_until() const {
   Instant until;
   for (const Destination& each : destinations_) until = std::max(until, each.unrepeated.lost_until());
   return until;
+}
+
+double Destinations::ordinary_loss() const {
+  double loss = 0;
+  for (const Destination& each : destinations_) loss = std::max(loss, each.unrepeated.ordinary_loss());
+  return loss;
 }
 
 ChannelSet Destinations::carried_by_all(Instant now) const {

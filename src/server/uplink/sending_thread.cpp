@@ -10,6 +10,9 @@
 namespace kestrel::uplink {
 namespace {
 
+/// Beyond the loss that FEC is sized for, repair keeps terminals well within the on-air deadline.
+constexpr double kRepairableLoss = 0.14;
+
 std::vector<Destination> destinations_of(const settings::ServerConfig& config) {
   const settings::AirConfig& air = config.air;
   const os::SenderSettings sending{.interface = air.multicast ? air.multicast->interface : "",
@@ -79,6 +82,7 @@ SendingThread::SendingThread(const settings::ServerConfig& config, Transmitter& 
       destinations_(destinations_of(config),
                     [&warnings](const std::string& warning) { warnings.warn(warning); }),
       optional_(addresses_of(config.air.optional)),
+      design_loss_(config.air.settings.design_loss),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 void SendingThread::run(const std::stop_token& stop) {
@@ -130,7 +134,7 @@ void SendingThread::review(bool sending, Instant now) {
     destinations_.probe(broadcaster != live.end() ? broadcaster->reach : failover::Reach(), now);
   }
   const std::scoped_lock lock(mutex_);
-  destinations_.make_optional(optional_);
+  destinations_.configure(optional_, design_loss_ + kRepairableLoss);
   DestinationsStatus status = destinations_.status(now);
   status.reach.reports = std::move(told_here);
   if (whole_feed_.doubted().empty()) {
@@ -142,9 +146,10 @@ void SendingThread::review(bool sending, Instant now) {
   status_ = std::move(status);
 }
 
-void SendingThread::make_optional(std::span<const config::HostPort> destinations) {
+void SendingThread::reload(const settings::AirConfig& air) {
   const std::scoped_lock lock(mutex_);
-  optional_ = addresses_of(destinations);
+  optional_ = addresses_of(air.optional);
+  design_loss_ = air.settings.design_loss;
 }
 
 DestinationsStatus SendingThread::status() const {

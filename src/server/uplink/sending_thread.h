@@ -28,7 +28,7 @@ class SendingThread {
                 const peers::Peers& peers, peers::FoldedLog& warnings, Evidence evidence);
 
   /// These two are safe to call from any thread.
-  void make_optional(std::span<const config::HostPort> destinations);
+  void reload(const settings::AirConfig& air);
   [[nodiscard]] DestinationsStatus status() const;
   /// For one other thread, which may wait for the disk.
   void save_known_relays(peers::FoldedLog& warnings) { known_relays_.save(status().reach.further, warnings); }
@@ -48,6 +48,7 @@ class SendingThread {
   Destinations destinations_;
   mutable std::mutex mutex_;
   std::vector<std::string> optional_;
+  double design_loss_;
   DestinationsStatus status_;
   std::jthread thread_;
 };

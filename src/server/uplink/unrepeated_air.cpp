@@ -14,6 +14,7 @@ constexpr Duration kShortestOutage = std::chrono::milliseconds(300);
 /// The recent share is of about this long, and of no fewer datagrams than this.
 constexpr Duration kRecentSpan = std::chrono::milliseconds(500);
 constexpr double kFewestRecent = 64;
+constexpr double kSpansOfLastingLoss = 3;
 
 }  // namespace
 
@@ -37,7 +38,7 @@ std::vector<Bytes> UnrepeatedAir::answered(const wire::RelayAnswer& answer) {
     lost_until_ = judged_until_;
     return {};
   }
-  if (recent_surplus_ >= 0) {
+  if (recent_.share() <= most_loss_) {
     vouched_until_ = judged_until_;
     unvouched_since_.reset();
   }
@@ -50,15 +51,29 @@ std::vector<Bytes> UnrepeatedAir::answered(const wire::RelayAnswer& answer) {
 
 /// The monitors would blame this server's uplink for any ordinary loss or reordering that they were shown.
 bool UnrepeatedAir::is_lost(const std::list<Sent>& stretch, std::uint64_t repeated) {
-  double surplus = 2 * static_cast<double>(repeated);
-  for (const Sent& each : stretch) surplus -= static_cast<double>(each.size);
+  Loss own;
+  for (const Sent& each : stretch) own.sent += static_cast<double>(each.size);
+  own.lost = own.sent - static_cast<double>(repeated);
   const Duration since = stretch.back().time - std::exchange(judged_until_, stretch.back().time);
   const double aging =
       std::min(seconds(since) / seconds(kRecentSpan), static_cast<double>(stretch.size()) / kFewestRecent);
-  recent_surplus_ = recent_surplus_ * std::exp(-aging) + surplus;
-  return surplus < 0 &&
-         (recent_surplus_ < 0 || stretch.back().time - stretch.front().time >= kShortestOutage);
+  recent_.add(own, aging);
+  // Neither an outage nor another sender's air may weigh for long.
+  recent_.lost = std::clamp(recent_.lost, -most_loss_ * recent_.sent, 2 * most_loss_ * recent_.sent);
+  const bool is_losing = recent_.share() > most_loss_;
+  losing_for_ = is_losing ? losing_for_ + std::min(aging, 0.5) : 0;
+  if (own.share() > most_loss_ && is_losing) return true;
+  if (own.share() > 0.5 && stretch.back().time - stretch.front().time >= kShortestOutage) return true;
+  vouched_.add(own, aging);
+  return false;
 }
+
+void UnrepeatedAir::Loss::add(const Loss& more, double aging) {
+  sent = sent * std::exp(-aging) + more.sent;
+  lost = lost * std::exp(-aging) + more.lost;
+}
+
+bool UnrepeatedAir::keeps_losing() const { return losing_for_ >= kSpansOfLastingLoss; }
 
 bool UnrepeatedAir::awaits_answer(Instant now) const {
   return !sent_.empty() && now - sent_.back().time <= kLongestWaitForAnswer;

@@ -1,6 +1,7 @@
 // What a relay has been sent, and has yet to say that it has repeated.
 #pragma once
 
+#include <algorithm>
 #include <list>
 #include <memory>
 
@@ -19,14 +20,21 @@ class UnrepeatedAir {
     std::shared_ptr<Bytes> datagram;
   };
 
+  /// Terminals can be relied on to mend `most_loss`, which is a share of the bytes. A relay does not know the
+  /// feed's. It bears half, and passes any lesser loss on in its own count.
+  void bear(double most_loss) { most_loss_ = most_loss; }
+
   void sent(Sent datagram);
-  /// Gives what the answer vouches for. It drops an outage, and whatever is lost while under half gets
-  /// through.
+  /// Gives what the answer vouches for. It drops an outage, and whatever is lost while too much is.
   std::vector<Bytes> answered(const wire::RelayAnswer& answer);
 
   [[nodiscard]] bool awaits_answer(Instant now) const;
   /// The air is being sent, and lately little or none of it has been vouched for.
   [[nodiscard]] bool is_held_up(Instant now) const;
+  /// It has lost over `most_loss` for longer than one outage could explain.
+  [[nodiscard]] bool keeps_losing() const;
+  /// The share that it has lately lost of what it vouched for.
+  [[nodiscard]] double ordinary_loss() const { return std::max(vouched_.share(), 0.0); }
   /// When the last datagram was sent that it has vouched for, and the last that it has lost.
   [[nodiscard]] Instant vouched_until() const { return vouched_until_; }
   [[nodiscard]] Instant lost_until() const { return lost_until_; }
@@ -34,11 +42,23 @@ class UnrepeatedAir {
   [[nodiscard]] Instant unanswered_since() const;
 
  private:
+  /// In bytes, which fade with age.
+  struct Loss {
+    double sent = 0;
+    double lost = 0;
+
+    void add(const Loss& more, double aging);
+    [[nodiscard]] double share() const { return sent > 0 ? lost / sent : 0; }
+  };
+
   bool is_lost(const std::list<Sent>& stretch, std::uint64_t repeated);
 
+  double most_loss_ = 0.5;
   std::list<Sent> sent_;
   std::uint64_t repeated_before_ = 0;
-  double recent_surplus_ = 0;  ///< Of the bytes that were repeated over those that were not.
+  Loss recent_;
+  Loss vouched_;
+  double losing_for_ = 0;  ///< In the spans over which those fade.
   Instant judged_until_;
   Instant vouched_until_;
   Instant lost_until_;

@@ -25,7 +25,8 @@ void RelayOutputs::count_answered_runs() {
   for (; !unanswered_.empty() && unanswered_.front().time < answered_before; unanswered_.pop_front()) {
     const Run& run = unanswered_.front();
     if (run.time <= outputs_.lost_until()) continue;
-    repeated_ += run.bytes;
+    repeated_ +=
+        run.bytes - static_cast<std::uint64_t>(static_cast<double>(run.bytes) * outputs_.ordinary_loss());
     last_ = run.last;
   }
 }
