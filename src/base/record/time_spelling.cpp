@@ -188,7 +188,11 @@ std::string utc_offset_of(const Schema& schema) {
 
 TimeSpelling::TimeSpelling(std::vector<std::string> formats, const std::string& utc_offset)
     : formats_(std::move(formats)) {
-  for (std::string& format : formats_) format = plain_format(format);
+  for (std::string& format : formats_) {
+    if (has_any(format, {"%19y"})) first_short_year_ = 1950;
+    if (has_any(format, {"%20y"})) first_short_year_ = 2000;
+    format = plain_format(format);
+  }
   std::ranges::for_each(formats_, check_format);
   std::tm parts{};
   const char* end = strptime(utc_offset.c_str(), "%z", &parts);
@@ -215,14 +219,29 @@ std::optional<std::int64_t> TimeSpelling::read(std::string_view cell) const {
   return iso.empty() ? std::nullopt : read_as(iso, std::string(cell));
 }
 
+bool TimeSpelling::parse(const std::string& format, const std::string& text, std::tm& parts) const {
+  if (!parse_time(format, text, parts)) return false;
+  if (!has_any(format, {"%y", "%D"}) || has_any(format, {"%C"})) return true;
+  const int year = parts.tm_year + 1900;
+  if (first_short_year_) {
+    parts.tm_year = *first_short_year_ + (year + 100 - *first_short_year_) % 100 - 1900;
+  } else if (year < 2000) {
+    throw InputError(fmt::format(
+        "{} may be in {} or in {}. In its date format, write %19y for the years from 1950 to 2049, or "
+        "%20y for those from 2000",
+        in_quotes(text), year, year + 100));
+  }
+  return true;
+}
+
 std::optional<std::int64_t> TimeSpelling::read_as(std::string format, std::string text) const {
   std::tm parts{.tm_mday = 1, .tm_gmtoff = offset_seconds_};
   const std::optional<std::int64_t> fraction = take_fraction(format, text);
-  if (!fraction || !parse_time(format, text, parts)) return std::nullopt;
+  if (!fraction || !parse(format, text, parts)) return std::nullopt;
   const std::optional<std::int64_t> time = nanoseconds_at(parts, *fraction);
   // 13005 may be 13:00:05 or 01:30:05.
   const std::string padded = with_leading_zeros(format, text);
-  return padded == text || (parse_time(format, padded, parts) && nanoseconds_at(parts, *fraction) == time)
+  return padded == text || (parse(format, padded, parts) && nanoseconds_at(parts, *fraction) == time)
              ? time
              : std::nullopt;
 }

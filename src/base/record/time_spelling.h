@@ -1,6 +1,7 @@
 // Dates and times as files, publishers and tables spell them.
 #pragma once
 
+#include <ctime>
 #include <optional>
 #include <string>
 #include <vector>
@@ -22,9 +23,12 @@ class TimeSpelling {
   [[nodiscard]] std::optional<std::int64_t> read(std::string_view cell) const;
 
  private:
+  /// Throws InputError for a year of two digits that may be of either century.
+  bool parse(const std::string& format, const std::string& text, std::tm& parts) const;
   [[nodiscard]] std::optional<std::int64_t> read_as(std::string format, std::string text) const;
 
   std::vector<std::string> formats_;
+  std::optional<int> first_short_year_;  ///< The earliest that two digits can mean, if a format says so.
   std::int64_t offset_seconds_ = 0;
 };
 

@@ -67,7 +67,8 @@ TEST(Confirming, AShortIsNeverTakenWithoutAChoice) {
   EXPECT_EQ(desk.value(text), "unconfirmed 200 USD");
   EXPECT_EQ(desk.confirm(text), "'Pos Dir:Short' is still open");
   EXPECT_EQ(desk.confirm(text, {{"Pos Dir:Short", "minus"}}), "200 USD");
-  EXPECT_EQ(desk.value("Symbol,Qty,Pos Dir / AAA,1,SHORT / BBB,-1,Short"), "-30 USD");
+  EXPECT_EQ(desk.value("Symbol,Qty,Pos Dir / AAA,1,SHORT / BBB,1,Short"), "-30 USD");
+  EXPECT_EQ(desk.value("Symbol,Qty,Pos Dir / AAA,1,SHORT / BBB,-1,Short"), "unconfirmed -30 USD");
 }
 
 TEST(Confirming, UnknownWordsAreNeverCountedWithoutAChoice) {

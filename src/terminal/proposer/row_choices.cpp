@@ -143,6 +143,17 @@ const Rule* rule_of(const Layout& layout, const RowReading& use) {
   return line == layout.lines.end() ? nullptr : &line->second;
 }
 
+bool was_counted(const Layout& layout, const std::string& symbol, const RowIdentity* like) {
+  for (auto saved = layout.rows.lower_bound({symbol});
+       saved != layout.rows.end() && saved->first.symbol == symbol; ++saved) {
+    const auto& [row, rule] = *saved;
+    if ((rule.effect == Effect::kCount || rule.effect == Effect::kMinus) &&
+        (like == nullptr || (row.wording == like->wording && row.quantity == like->quantity)))
+      return true;
+  }
+  return false;
+}
+
 bool is_line_of_cash(const Layout& layout, const RowReading& use) {
   const Rule* rule = rule_of(layout, use);
   return rule != nullptr && (rule->effect == Effect::kCash || rule->effect == Effect::kOwed);

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/csv/column_name.h"
 #include "base/record/text.h"
 #include "tools/loader/load_plan.h"
 
@@ -26,6 +27,16 @@ bool is_written_as_label(const Value& value) {
   return text != nullptr && (text->starts_with('#') || text->starts_with('*') || text->ends_with(':'));
 }
 
+/// Whether no part of three letters is in both.
+bool are_unrelated(const Value& live, const Value& given) {
+  const std::string before = csv::folded_name(std::get<std::string>(live));
+  const std::string after = csv::folded_name(std::get<std::string>(given));
+  for (std::size_t at = 0; at + 3 <= before.size(); ++at) {
+    if (after.find(std::string_view(before).substr(at, 3)) != std::string::npos) return false;
+  }
+  return true;
+}
+
 /// A count may take in the header and its own line.
 bool counts_records(const std::string& cell, std::size_t records) {
   static const RE2 kCount(R"((\d+)(?:\.0+)?(?: \w+)?)");
@@ -42,12 +53,32 @@ LastRow::LastRow(const Schema& schema, const importer::FileRecords& file)
   }
 }
 
+void LastRow::note_if_replaced(std::size_t index, const Row& row, const Row& live) {
+  bool had_number = false;
+  for (std::size_t at = 0; at < columns_.size(); ++at) {
+    const auto* before = std::get_if<std::int64_t>(&live[at]);
+    const auto* after = std::get_if<std::int64_t>(&row[file_.fields[at]]);
+    if (before == nullptr || *before == 0) continue;
+    had_number = true;
+    if (after != nullptr && *after != 0 &&
+        std::abs(std::log(std::abs(static_cast<double>(*after) / static_cast<double>(*before)))) < 1)
+      return;
+  }
+  for (std::size_t at = 0; had_number && at < columns_.size(); ++at) {
+    const Value& given = row[file_.fields[at]];
+    if (std::holds_alternative<std::string>(live[at]) && has_value(given) && live[at] != given &&
+        are_unrelated(live[at], given))
+      columns_[at].replaced = index;
+  }
+}
+
 void LastRow::add(std::size_t index, const std::optional<Row>& live) {
+  const Row row = file_.records.row(index);
+  if (live) note_if_replaced(index, row, *live);
   if (index == index_) {
     live_ = live;
     return;
   }
-  const Row row = file_.records.row(index);
   for (std::size_t at = 0; at < columns_.size(); ++at) {
     Column& column = columns_[at];
     const Value& given = row[file_.fields[at]];
@@ -112,11 +143,13 @@ bool LastRow::is_cut() const {
 
 void LastRow::check() const {
   for (const Column& column : columns_) {
-    if (!column.new_label || column.labels > 1 || 10 * column.changed >= file_.records.size()) continue;
+    std::optional<std::size_t> heading = column.labels > 1 ? std::nullopt : column.new_label;
+    if (!heading && 2 * column.runs > file_.records.size()) heading = column.replaced;
+    if (!heading || 10 * column.changed >= file_.records.size()) continue;
     throw LoadRefused(
         Objection::kRemark,
         fmt::format("line {} may be a heading, and would overwrite {}. If it is right, give --trust-file",
-                    file_.records.line(*column.new_label), in_quotes(file_.records.key(*column.new_label))));
+                    file_.records.line(*heading), in_quotes(file_.records.key(*heading))));
   }
   if (file_.records.size() == 0 || (!is_trailer() && !is_cut())) return;
   throw LoadRefused(

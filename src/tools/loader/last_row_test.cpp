@@ -39,8 +39,15 @@ TEST_F(FilesEnd, ATrailerNeitherOverwritesARecordNorBecomesOne) {
 }
 
 TEST_F(FilesEnd, NorDoesAHeadingThatReadsLikeAName) {
-  const auto objection = ending_with("T,Most active,5,7\n");
-  expect_failure("overwrites", [&] { EXPECT_TRUE(objection) << "it overwrites the record"; });
+  for (const std::string rows :
+       {"T,Most active,5,7", "T,Most active,5,7\nU,You,5,7", "END,OF PART,,\nU,You,5,7"})
+    EXPECT_EQ(ending_with(rows + "\n"), Objection::kRemark) << rows;
+  EXPECT_EQ(ending_with("T,Upsilon,810,90000\nU,You,5,7\n"), std::nullopt);
+}
+
+TEST_F(FilesEnd, NorDoesOneUnderANewKey) {
+  const auto objection = ending_with("TOP,Most active,5,7\n");
+  expect_failure("a record", [&] { EXPECT_TRUE(objection) << "it becomes a record"; });
 }
 
 TEST_F(FilesEnd, ARecordMayBeRenamedOrNewOrHaveNoPrice) {
