@@ -91,8 +91,10 @@ class ClosedConnection : public testing::Test {
   /// About a version of a link that is full.
   Reply write_noise(Link& link) {
     Batch batch;
-    while (batch.commands.size() < 200)
-      batch.commands.push_back(set_bid(numbered_key(random() % 5000), static_cast<std::int64_t>(random())));
+    while (batch.commands.size() < 200) {
+      const auto bid = static_cast<std::int64_t>(random());
+      batch.commands.push_back(set_bid(numbered_key(random() % 5000), bid));
+    }
     return send(link, std::move(batch));
   }
 

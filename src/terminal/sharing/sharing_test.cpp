@@ -94,7 +94,10 @@ TEST_F(BoardTest, ACopyFollowsEveryKindOfChangeThoughItSkipsEditions) {
       [&] {
         answer.table = {1 + dice() % 500, 1 + dice() % 2};
       },
-      [&] { answer.table.set_key(row(), std::to_string(dice())); },
+      [&] {
+        const std::string key = std::to_string(dice());
+        answer.table.set_key(row(), key);
+      },
       [&] {
         (answer.table = {1, 1}).set_text(0, 0, std::to_string(dice() % 10));
       },
