@@ -79,7 +79,8 @@ void ReportReceiver::expect_rows(const wire::ReportFrame& frame, Part part, cons
 void ReportReceiver::settle(bool overdue) {
   auto part = arriving_.begin();
   for (; part != arriving_.end(); ++part) {
-    const bool waits = !overdue && streams_[part->section].lacks(part->stream, part->from, part->to);
+    const bool waits = !overdue && part->version > latest_sent_ &&
+                       streams_[part->section].lacks(part->stream, part->from, part->to);
     latest_sent_ = std::max(latest_sent_, part->ends_version && !waits ? part->version : part->version - 1);
     if (waits) break;
   }
