@@ -480,6 +480,20 @@ TEST(Daemon, KeepsItsFolderFromAProgramThatStartsJustAfterThatWasDeleted) {
   EXPECT_NO_THROW(std::ignore = program.read(moving_bids(), kPatience));
 }
 
+TEST(Daemon, AProgramThatIsSlowOverEachReportOfProgressIsNotToldOfThoseThatPiledUp) {
+  TestFeed feed;
+  feed.deaf = true;
+  const Terminal daemon(feed.file(), as_daemon(feed));
+  Terminal program(feed.file());
+  int reports = 0;
+  Wait wait(2s);
+  wait.on_progress = [&](const Progress& progress) {
+    if (progress.cause != Cause::kNoTerminal && ++reports == 1) std::this_thread::sleep_for(3s);
+  };
+  EXPECT_THROW(std::ignore = program.read(moving_bids(), wait), Unavailable);
+  EXPECT_LE(reports, 4);
+}
+
 TEST(Daemon, WaitsForAUnicastLineThatIsAboutToBeFreed) {
   TestFeed feed;
   std::optional<Terminal> program(std::in_place, feed.file());
