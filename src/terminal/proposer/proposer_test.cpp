@@ -356,6 +356,21 @@ TEST(Checks, APriceThatFallsWhileItIsWatchedStaysInTheTotal) {
   EXPECT_EQ(portfolio.holdings.at(0).doubt, "");
 }
 
+TEST(Checks, ANameThatChangesWhileItIsWatchedIsCheckedAgain) {
+  const HoldingsFile file{
+      .sheet = read_holdings(csv::whole_text("Account Number,Investment Name,Symbol,Shares,Share Price,Total "
+                                             "Value\n1,META PLATFORMS,FB,10,190,1900\n"))};
+  for (const char* first : {"Meta Platforms", ""}) {
+    Market market(true);
+    market.learn("FB", {.listed = true, .price = 190, .currency = "USD", .name = first});
+    ASSERT_NE(settle(file, proposer::propose, market).basis, Basis::kUnconfirmed);
+    EXPECT_FALSE(market.learn("FB", {true, 190, "USD"}));
+    EXPECT_TRUE(
+        market.learn("FB", {.listed = true, .price = 190, .currency = "USD", .name = "ProShares ETF"}));
+    EXPECT_EQ(settle(file, proposer::propose, market).basis, Basis::kUnconfirmed);
+  }
+}
+
 TEST(Doubts, ABareCoinOptionOrBondAsksOnce) {
   for (const auto& [text, choice, total] : {std::tuple("BTC,0.5", "count", "5 USD"),
                                             {"AAA240621C10,2", "times 100", "400 USD"},
