@@ -363,7 +363,10 @@ TEST(Checks, ANameThatChangesWhileItIsWatchedIsCheckedAgain) {
   for (const char* first : {"Meta Platforms", ""}) {
     Market market(true);
     market.learn("FB", {.listed = true, .price = 190, .currency = "USD", .name = first});
-    ASSERT_NE(settle(file, proposer::propose, market).basis, Basis::kUnconfirmed);
+    while (settle(file, proposer::propose, market).basis == Basis::kUnconfirmed) {
+      ASSERT_FALSE(market.wanted().empty()) << first;
+      for (const std::string& key : market.wanted()) market.learn(key, {});
+    }
     EXPECT_FALSE(market.learn("FB", {true, 190, "USD"}));
     EXPECT_TRUE(
         market.learn("FB", {.listed = true, .price = 190, .currency = "USD", .name = "ProShares ETF"}));
