@@ -359,7 +359,8 @@ TEST(Checks, APriceThatFallsWhileItIsWatchedStaysInTheTotal) {
 TEST(Checks, ANameThatChangesWhileItIsWatchedIsCheckedAgain) {
   const HoldingsFile file{
       .sheet = read_holdings(csv::whole_text("Account Number,Investment Name,Symbol,Shares,Share Price,Total "
-                                             "Value\n1,META PLATFORMS,FB,10,190,1900\n"))};
+                                             "Value\n1,META PLATFORMS,FB,10,190,1900\n")),
+      .layouts = layouts_with_shipped({})};
   for (const char* first : {"Meta Platforms", ""}) {
     Market market(true);
     market.learn("FB", {.listed = true, .price = 190, .currency = "USD", .name = first});
