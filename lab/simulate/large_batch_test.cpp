@@ -47,5 +47,19 @@ TEST(LongBlocks, SilenceNoChannelOfAnOverloadedLink) {
   EXPECT_EQ(feed.desk.status(feed.now).gaps, before);
 }
 
+TEST(LargeBatch, OpensNoGapOnSlowDisks) {
+  NoisyFeed feed(
+      {.records = 5000, .record_bytes = 750, .bits_per_second = 40'000'000, .cache_bytes = 64'000'000});
+  for (Troubles& machine : feed.exchange.cluster().machines) machine.disk = 100ms;
+  feed.run(8s);
+  const std::uint64_t before = feed.desk.status(feed.now).gaps;
+  feed.run(3s);
+  ASSERT_EQ(feed.desk.status(feed.now).gaps, before);
+  feed.once = 4500;
+  feed.run(6s);
+  expect_failure("holds the air up",
+                 [&] { EXPECT_EQ(feed.desk.status(feed.now).gaps, before) << "it holds the air up"; });
+}
+
 }  // namespace
 }  // namespace kestrel::lab::simulate

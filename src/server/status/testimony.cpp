@@ -18,6 +18,11 @@ bool tells_of_loss(const nlohmann::json& status) {
   return status.value(nlohmann::json::json_pointer("/readings/versions_lost"), Version()) > 0;
 }
 
+/// The witness's file or its seat leaves that channel out.
+bool is_unwanted(const nlohmann::json& channel) {
+  return channel.at("state") == "not_heard" || channel.at("cause") == "not_entitled";
+}
+
 std::string complaint_in(const nlohmann::json& status) {
   if (tells_of_loss(status)) {
     return "heard versions that the servers no longer hold, so acknowledged updates may be gone. Restore a "
@@ -26,7 +31,7 @@ std::string complaint_in(const nlohmann::json& status) {
   }
   if (status.at("state") != "live") return "cannot read: " + status.at("reason").get<std::string>();
   for (const nlohmann::json& channel : status.at("channels")) {
-    if (channel.at("state") == "stale")
+    if (channel.at("state") == "stale" && !is_unwanted(channel))
       return fmt::format("cannot read the channel {}: {}", channel.at("name").get<std::string>(),
                          channel.at("reason").get<std::string>());
   }
@@ -46,7 +51,7 @@ void take_channels(const nlohmann::json& status, Testimony& testimony) {
   testimony.channels = {};
   for (const ChannelIndex channel : ChannelSet::first(std::min(listed.size(), kMaxChannels))) {
     const nlohmann::json& own = listed.at(channel);
-    if (own.at("state") == "not_heard" || own.at("cause") == "not_entitled") continue;
+    if (is_unwanted(own)) continue;
     testimony.channels.add(channel);
     if (own.at("state") == "live") {
       testimony.live.add(channel);
