@@ -622,6 +622,16 @@ TEST_F(ClosedConnection, NoWrongClockLetsARacingWriteUndoOneThatIsAcknowledged) 
   EXPECT_NE(*newer, *older);
 }
 
+TEST_F(ClosedConnection, NorDoesOneOverruleAnOrderThatIsProved) {
+  for (int round = 0; round < 25; ++round, pass(188ms)) {
+    write_and_close(connect_unseen(1, 100ms), 1);
+    pass(13ms);
+    write_and_close(connect_unseen(2), 2);
+    pass(100ms);
+    ASSERT_EQ(bid(), Value(2));
+  }
+}
+
 TEST_F(ClosedConnection, AnEndlessRaceStillCommitsSomeWrites) {
   for (int count = 1; count <= 1000; ++count, pass(1ms)) write_and_close(connect_unseen(count % 3), count);
   EXPECT_GT(bid(), Value(600));

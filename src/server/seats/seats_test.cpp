@@ -197,6 +197,10 @@ TEST_F(Seats, StayCutOffWhenTheirBarEnds) {
     const std::uint32_t before = state_.week.number;
     run(27s, {{2, kCheap}, {3, kBoth}});
     EXPECT_GT(state_.week.number, before);
+    if (week > 2) {
+      EXPECT_EQ(state_.week.number, before + 1);
+      EXPECT_FALSE(state_.renewal);
+    }
     EXPECT_EQ(could_read(1), kNone);
     EXPECT_EQ(could_read(2), kCheap);
   }

@@ -33,7 +33,7 @@ void RacingWrites::list_racers(const AdmissionQueue& queue) {
     for_each_write(batch, [&](const CommandView& write) {
       std::vector<Racer>& of_key = racers[{batch.publisher_id, write.key_hash}];
       if (of_key.size() == kMostRacersOfKey) return;
-      of_key.push_back({waiting.submission.origin, queue.open_until(waiting).earliest,
+      of_key.push_back({waiting.submission.origin, queue.open_until(waiting).earliest, waiting.latest,
                         opening.wall_at(opening.likely_open), write.written});
     });
   });
@@ -44,12 +44,14 @@ bool RacingWrites::gives_way(const Waiting& batch, const AdmissionQueue& queue, 
   if (!may_race(written) || now - racing_since_.value_or(now) > kLongestRace) return false;
   if (!racers_) list_racers(queue);
   const FeedTime sent = written.opening.value().wall_at(written.received);
+  const std::optional<Instant> open_until = queue.open_until(batch).earliest;
   const auto is_last = [&](const CommandView& write) {
-    return std::ranges::none_of(
-        racers_.value()[{written.publisher_id, write.key_hash}], [&](const Racer& racer) {
-          return racer.origin != batch.submission.origin && racer.open_until < batch.latest &&
-                 racer.likely_open >= sent && (write.written & ~racer.fields) == 0;
-        });
+    return std::ranges::none_of(racers_.value()[{written.publisher_id, write.key_hash}],
+                                [&](const Racer& racer) {
+                                  return racer.origin != batch.submission.origin &&
+                                         racer.open_until < batch.latest && open_until < racer.latest &&
+                                         racer.likely_open >= sent && (write.written & ~racer.fields) == 0;
+                                });
   };
   if (any_write(written, is_last)) return false;
   gave_way_ = true;

@@ -19,7 +19,8 @@ class RacingWrites {
  private:
   struct Racer {
     OriginId origin = 0;
-    std::optional<Instant> open_until;  ///< By the broadcaster's clock.
+    std::optional<Instant> open_until;  ///< These two are by the broadcaster's clock.
+    Instant latest;
     FeedTime likely_open;
     FieldMask fields = 0;
   };
