@@ -16,7 +16,8 @@ Earlier records called that impossible to mend. But only telling the twins apart
 **Considered.** Naming the unchanged keys in the load's own batch would have sent a large market's first roll in parts. So they follow in batches that change no record, and `SHARE` no longer clears a mark.
 
 **Cost.** Where a stream adds fields to a source's keys, dropped keys pile up until the source declares `expires` or `grace_days`. Each roll counts them.
-A feed's first load sends a further batch for each 64 KiB of unchanged keys. A key that is delisted just at a rebuild stays marked until it is purged by name.
+A feed's first load sends a further batch for each 64 KiB of unchanged keys. With 500,000, on a busy machine, it took 9.9 s and the next 5.7 s, in one run.
+A key that is delisted just at a rebuild stays marked until it is purged by name.
 
 **What is left.** Each has an expected failure in the known issues.
 

@@ -469,6 +469,11 @@ TEST_F(Draft, AsksAboutAPriceThatLiesApartAndRepeatsOrIsAllNines) {
     EXPECT_NE(rules_for(start + rows), "") << rows;
 }
 
+TEST_F(Draft, AsksAboutAMarkThatLooksLikeAPrice) {
+  const std::string rules = rules_for("symbol,last\nA,70.5\nB,20\nC,12345\n");
+  expect_failure("as a price", [&] { EXPECT_EQ(rules, "") << "it is valued as a price"; });
+}
+
 TEST_F(Draft, DeclaresTheDecimalsThatManyNumbersUse) {
   const auto file = [](double first, int decimals, int rows = 30) {
     std::string text = "symbol,last\n";
