@@ -50,6 +50,9 @@ bool is_line_of_cash(const valuation::Layout& layout, const valuation::RowReadin
 /// For the row's wording if it would mean the same in any portfolio, and otherwise for the row alone.
 void set_rule(Draft& draft, std::size_t index, const Guess& guess);
 void set_own_rule(Draft& draft, std::size_t index, const Guess& guess);
+/// Asks whether a holding is to stay as it is read, unless its owner has chosen so or a check has left it
+/// out.
+void reopen_row(Draft& draft, std::size_t index, const char* why);
 void forget_changed_rows(Draft& draft);
 /// Asks again wherever a saved choice may have been meant for another row.
 void reopen_choices(Draft& draft);

@@ -197,7 +197,7 @@ void doubt_other_prices(Draft& draft, const std::vector<std::size_t>& rows) {
     if (!use.is_ruled && use.price && first.price && use.price != first.price &&
         use.own_key().wording == first.own_key().wording &&
         (use.quantity == first.quantity || (are_current && use.value)))
-      set_rule(draft, index, {{.open = true}, "is it a holding above, on another day?"});
+      reopen_row(draft, index, "is it a holding above, on another day?");
   }
 }
 

@@ -74,6 +74,14 @@ TEST(Repeats, OneSymbolAtTwoPricesMayBeOfTwoDays) {
     EXPECT_EQ(desk.confirm(start + row), "'line 3' is still open") << row;
 }
 
+TEST(FreeColumns, OverruleNoCheckOfAnotherColumn) {
+  Desk desk;
+  const std::string start = "Symbol,Qty,Price,Value / AAA,10,10,100 / CCC,1,100,100 / BBB,5,";
+  EXPECT_NE(desk.confirm(start + "80,0", {{"Value", "free"}}), "300 USD");
+  Desk other;
+  EXPECT_EQ(other.confirm(start + "20,0", {{"Value", "free"}}), "'line 4' is still open");
+}
+
 TEST(Names, ThatStartAlikeMayBeOfTwoSecurities) {
   for (const auto& [file, feed] : {std::pair("American Airlines Group", "American Express Company"),
                                    {"Bank of Montreal", "BANK OF AMERICA CORP"},

@@ -184,6 +184,15 @@ void set_rule(Draft& draft, std::size_t index, const Guess& guess) {
   if (!guess.why.empty()) draft.reasons[draft.line_id(index)] = guess.why;
 }
 
+void reopen_row(Draft& draft, std::size_t index, const char* why) {
+  const RowReading& use = draft.reading->rows[index];
+  if (use.is_exempt || !draft.reading->holdings[use.holding.value()].doubt.empty()) return;
+  const Rule* chosen = rule_of(draft.layout, use);
+  Rule rule = chosen != nullptr ? *chosen : Rule{use.effect};
+  rule.open = !draft.used.contains(draft.line_id(index));
+  set_own_rule(draft, index, {rule, why});
+}
+
 void forget_changed_rows(Draft& draft) {
   if (draft.layout.rows.empty()) return;
   std::set<RowIdentity> met;

@@ -50,17 +50,6 @@ std::map<std::string, Negated> negated_rows(const Draft& draft) {
   return negated;
 }
 
-void ask_about_sign(Draft& draft, std::size_t index) {
-  const RowReading& use = draft.reading->rows[index];
-  if (use.is_exempt || draft.used.contains(draft.line_id(index))) return;
-  const Rule* chosen = rule_of(draft.layout, use);
-  Rule rule = chosen != nullptr ? *chosen : Rule{use.effect};
-  rule.open = true;
-  set_own_rule(
-      draft, index,
-      {rule, "it is taken off, though its sign is not the usual one. Is it a reversal or a credit?"});
-}
-
 }  // namespace
 
 void doubt_signs(Draft& draft) {
@@ -71,7 +60,8 @@ void doubt_signs(Draft& draft) {
     const bool is_minus_usual =
         draft.base.signs.contains(minus) || (most_have_minus && !draft.base.signs.contains(plus));
     for (const std::size_t index : is_minus_usual ? rows.plain : rows.with_minus)
-      ask_about_sign(draft, index);
+      reopen_row(draft, index,
+                 "it is taken off, though its sign is not the usual one. Is it a reversal or a credit?");
     const bool has_minus = rows.plain.empty() || (is_minus_usual && !rows.with_minus.empty());
     draft.layout.signs.erase(has_minus ? plus : minus);
     draft.layout.signs.insert(has_minus ? minus : plus);

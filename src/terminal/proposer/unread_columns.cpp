@@ -31,7 +31,7 @@ std::vector<UnreadFigure> unread_figures(const Draft& draft, std::size_t table, 
 }
 
 /// A column of prices or values may have been freed for the sake of one odd row. That settles no other.
-void doubt_odd_rows(Draft& draft, const std::vector<UnreadFigure>& figures, bool are_values, bool was_free) {
+void doubt_odd_rows(Draft& draft, const std::vector<UnreadFigure>& figures, bool are_values) {
   std::vector<std::size_t> odd;
   std::size_t fitting = 0;
   for (const UnreadFigure& figure : figures) {
@@ -50,11 +50,7 @@ void doubt_odd_rows(Draft& draft, const std::vector<UnreadFigure>& figures, bool
   for (const std::size_t index : odd) {
     const RowReading& use = draft.reading->rows[index];
     if (use.has_own_rule || was_counted(draft.base, use.identity.value().symbol)) continue;
-    const Rule* chosen = rule_of(draft.layout, use);
-    Rule rule = chosen != nullptr ? *chosen : Rule{use.effect};
-    rule.open = rule.open || (was_free && !draft.used.contains(draft.line_id(index)));
-    set_own_rule(draft, index,
-                 {rule, "its figure in a free column does not fit, as those of the other rows do"});
+    reopen_row(draft, index, "its figure in a free column does not fit, as those of the other rows do");
   }
 }
 
@@ -97,15 +93,12 @@ void doubt_unread_columns(Draft& draft) {
       const std::string& header = column.header;
       if (kCostWords.in(header) || kGainWords.in(header)) continue;
       if (column.role == Role::kListed) doubt_weights(draft, table, number);
-      const bool was_free = table < draft.base.tables.size() &&
-                            number < draft.base.tables[table].columns.size() &&
-                            draft.base.tables[table].columns[number].role == Role::kFree;
       const Table& whole = draft.layout.tables[table];
       const bool is_only_one = kValueWords.in(header)
                                    ? !whole.find(Role::kValue) && !whole.find(Role::kConvertedValue)
                                    : kPriceWords.in(header) && !whole.find(Role::kPrice);
       if (column.role == Role::kFree && is_only_one)
-        doubt_odd_rows(draft, unread_figures(draft, table, number), kValueWords.in(header), was_free);
+        doubt_odd_rows(draft, unread_figures(draft, table, number), kValueWords.in(header));
     }
   }
 }
