@@ -90,7 +90,8 @@ ChannelSet Destination::needed_for() const {
 }
 
 ByChannel<Version> Destination::vouched(Lineage lineage, const HeardVersions& heard, Instant now) const {
-  const ByChannel<Version> sent = heard.by(health.answers().ever() ? unrepeated.vouched_until() : last_aired);
+  const Instant repeated_until = unrepeated.keeps_fading() ? Instant() : unrepeated.vouched_until();
+  const ByChannel<Version> sent = heard.by(health.answers().ever() ? repeated_until : last_aired);
   ByChannel<Version> versions{};
   for (const ChannelIndex channel : serves_terminals && !health.loses(now) ? carried(now) : ChannelSet())
     versions[channel] = health.version_witnessed(lineage, channel).value_or(sent[channel]);

@@ -150,16 +150,21 @@ void Destinations::review(const failover::Reach& all, Instant now) {
   const bool stranger_is_lossy = std::ranges::any_of(all.lossy, [&](const std::string& address) {
     return std::ranges::count(destinations_, address, &Destination::address) == 0;
   });
+  // The monitors then hear through another what one has lost in a fade, so that is not replayed.
+  const bool are_several = std::ranges::count(destinations_, true, &Destination::serves_terminals) > 1;
   for (Destination& destination : destinations_) {
     DestinationHealth& health = destination.health;
     const bool was_silent = health.answers().silent();
-    health.compare_with_others(stranger_is_lossy || names(all.lossy, destination),
-                               names(all.repeating, destination));
+    const bool fails_others = stranger_is_lossy || names(all.lossy, destination);
+    if (fails_others && are_several) destination.unrepeated.expect_fades();
+    health.compare_with_others(fails_others, names(all.repeating, destination));
     health.review(all, now);
     if (destination.parsed.is_multicast()) continue;
     take_answer(destination, now);
+    const bool keeps_losing =
+        destination.unrepeated.keeps_losing() || (are_several && destination.unrepeated.keeps_fading());
     if (const auto answer = std::exchange(destination.answer, std::nullopt))
-      health.answered(*answer, now, destination.unrepeated.keeps_losing());
+      health.answered(*answer, now, keeps_losing);
     for (const auto& [address, known] : all.further) {
       if (address == destination.address) health.remember(known);
     }

@@ -15,6 +15,7 @@ constexpr Duration kShortestOutage = std::chrono::milliseconds(300);
 constexpr Duration kRecentSpan = std::chrono::milliseconds(500);
 constexpr double kFewestRecent = 64;
 constexpr double kSpansOfLastingLoss = 3;
+constexpr Duration kFadeMemory = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -57,15 +58,22 @@ bool UnrepeatedAir::is_lost(const std::list<Sent>& stretch, std::uint64_t repeat
   const Duration since = stretch.back().time - std::exchange(judged_until_, stretch.back().time);
   const double aging =
       std::min(seconds(since) / seconds(kRecentSpan), static_cast<double>(stretch.size()) / kFewestRecent);
+  const Duration length = stretch.back().time - stretch.front().time;
+  note_fade(own.share() > 0.5 ? length : Duration(), since);
   recent_.add(own, aging);
   // Neither an outage nor another sender's air may weigh for long.
   recent_.lost = std::clamp(recent_.lost, -most_loss_ * recent_.sent, 2 * most_loss_ * recent_.sent);
   const bool is_losing = recent_.share() > most_loss_;
   losing_for_ = is_losing ? losing_for_ + std::min(aging, 0.5) : 0;
   if (own.share() > most_loss_ && is_losing) return true;
-  if (own.share() > 0.5 && stretch.back().time - stretch.front().time >= kShortestOutage) return true;
+  if (own.share() > 0.5 && length >= kShortestOutage) return true;
   vouched_.add(own, aging);
   return false;
+}
+
+void UnrepeatedAir::note_fade(Duration length, Duration since) {
+  const double own = std::min(seconds(length) / seconds(kFadeMemory), 0.75 * most_loss_);
+  faded_ = std::min(faded_ * std::exp(-seconds(since) / seconds(kFadeMemory)) + own, 1.5 * most_loss_);
 }
 
 void UnrepeatedAir::Loss::add(const Loss& more, double aging) {

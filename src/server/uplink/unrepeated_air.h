@@ -23,6 +23,8 @@ class UnrepeatedAir {
   /// Terminals can be relied on to mend `most_loss`, which is a share of the bytes. A relay does not know the
   /// feed's. It bears half, and passes any lesser loss on in its own count.
   void bear(double most_loss) { most_loss_ = most_loss; }
+  /// It has lost another server's air, so one outage is enough to show that it keeps fading.
+  void expect_fades() { faded_ = std::max(faded_, most_loss_); }
 
   void sent(Sent datagram);
   /// Gives what the answer vouches for. It drops an outage, and whatever is lost while too much is.
@@ -33,6 +35,8 @@ class UnrepeatedAir {
   [[nodiscard]] bool is_held_up(Instant now) const;
   /// It has lost over `most_loss` for longer than one outage could explain.
   [[nodiscard]] bool keeps_losing() const;
+  /// Its outages have lately taken over that share of the time, which one alone cannot.
+  [[nodiscard]] bool keeps_fading() const { return faded_ > most_loss_; }
   /// The share that it has lately lost of what it vouched for.
   [[nodiscard]] double ordinary_loss() const { return std::max(vouched_.share(), 0.0); }
   /// When the last datagram was sent that it has vouched for, and the last that it has lost.
@@ -52,6 +56,7 @@ class UnrepeatedAir {
   };
 
   bool is_lost(const std::list<Sent>& stretch, std::uint64_t repeated);
+  void note_fade(Duration length, Duration since);
 
   double most_loss_ = 0.5;
   std::list<Sent> sent_;
@@ -59,6 +64,7 @@ class UnrepeatedAir {
   Loss recent_;
   Loss vouched_;
   double losing_for_ = 0;  ///< In the spans over which those fade.
+  double faded_ = 0;
   Instant judged_until_;
   Instant vouched_until_;
   Instant lost_until_;

@@ -94,6 +94,23 @@ TEST_F(AirForARelay, DoesNotKeepLosingForOneOutage) {
   for (int answers = 0; answers < 200; ++answers, carry(1, 10)) ASSERT_FALSE(air.keeps_losing());
 }
 
+TEST_F(AirForARelay, KeepsFadingThroughTheGoodSpellsBetweenItsOutages) {
+  air.bear(0.15);
+  for (int fades = 1; fades <= 12; ++fades) {
+    carry(24, 0);
+    carry(36, 10);
+    if (fades == 1 || fades > 6) {
+      EXPECT_EQ(air.keeps_fading(), fades > 1) << fades;
+    }
+  }
+  carry(250, 10);
+  air.expect_fades();
+  EXPECT_FALSE(air.keeps_fading());
+  carry(24, 0);
+  carry(1, 10);
+  EXPECT_TRUE(air.keeps_fading()) << "a handover begins the count afresh";
+}
+
 TEST_F(AirForARelay, IsVouchedForByALaterDatagramThatIsNotAwaited) {
   send({1});
   air.sent({.name = wire::name_for_relays(packet(2)), .time = now});
