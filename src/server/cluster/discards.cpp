@@ -50,7 +50,9 @@ void keep_discards(const ClusterSettings& settings, const LogFolder& folder, con
   os::make_folder(kept);
   permissions(kept, fs::perms::owner_all);
   // A restore that never went on here would outrank the history that the operator wants back.
-  const LineageRank served = last_opened(members).value_or(LineageRank{UINT64_MAX, UINT64_MAX});
+  LineageRank served = last_opened(members).value_or(LineageRank{UINT64_MAX, UINT64_MAX});
+  if (const Lineage unspent = folder.first_unspent(); unspent != 0 && unspent < head.origin)
+    served = std::min(served, LineageRank{unspent - 1, unspent - 1});
   const auto home = [&](bool is_later) { return is_later ? kept / "never-served" : kept; };
   for (const fs::path& member : members)
     keep_member(member, home(origin_of(member) > served.origin) / "log" / member.filename());

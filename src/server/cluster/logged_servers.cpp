@@ -9,13 +9,10 @@ namespace {
 constexpr std::string_view kServersKey = "servers";
 
 config::ServerList servers_among(const etcd_log::KeyValues& pairs) {
-  const auto found = pairs.find(kServersKey);
-  if (found == pairs.end()) return {};
-  etcd_log::EtcdTransaction sound;
-  etcd_log::require_checked(sound, kServersKey, found->second);
-  if (!etcd_log::would_succeed(sound.request(), pairs))
-    throw FormatError("the log's list of servers fails its checksum");
-  return config::decode_server_list(found->second);
+  if (!pairs.contains(kServersKey)) return {};
+  const std::optional<std::string> list = etcd_log::find_checked(pairs, kServersKey);
+  if (!list) throw FormatError("the log's list of servers fails its checksum");
+  return config::decode_server_list(*list);
 }
 
 etcd_log::EtcdTransaction writing_of(const config::ServerList& list) {

@@ -22,6 +22,36 @@ LogPosition read_position(const supervision::MemberStatus::Position& at) {
           at.head(),    at.branch(),     at.bytes(), at.name()};
 }
 
+Landmark read_landmark(const supervision::MemberStatus::Landmark& at) {
+  return {{at.origin(), at.lineage()}, at.version(), at.name()};
+}
+
+void write_landmark(const Landmark& landmark, supervision::MemberStatus::Landmark& at) {
+  at.set_origin(landmark.rank.origin);
+  at.set_lineage(landmark.rank.lineage);
+  at.set_version(landmark.version);
+  at.set_name(landmark.name);
+}
+
+void read_past(const supervision::MemberStatus& message, MemberStatus& status) {
+  status.traces.served = read_landmark(message.served());
+  std::copy_n(message.held().begin(), std::min<std::size_t>(message.held_size(), status.traces.held.size()),
+              status.traces.held.begin());
+  status.aired = read_landmark(message.aired());
+  status.served_name = message.served_name();
+  for (const auto& each : message.history())
+    status.history.push_back({each.lineage(), each.version(), each.name()});
+}
+
+void write_past(const MemberStatus& status, supervision::MemberStatus& message) {
+  write_landmark(status.traces.served, *message.mutable_served());
+  message.mutable_held()->Assign(status.traces.held.begin(), status.traces.held.end());
+  write_landmark(status.aired, *message.mutable_aired());
+  message.set_served_name(status.served_name);
+  for (const Ancestor& each : status.history)
+    write_landmark({{0, each.lineage}, each.last, each.name}, *message.add_history());
+}
+
 std::optional<MemberStatus> read_status(const supervision::MemberStatus& message) {
   if (message.phase() > static_cast<std::uint32_t>(Phase::kVoting)) return std::nullopt;
   MemberStatus status{
@@ -59,6 +89,7 @@ std::optional<MemberStatus> read_status(const supervision::MemberStatus& message
   status.unbroken = message.unbroken();
   status.reached = message.reached();
   status.restored = message.restored();
+  read_past(message, status);
   if (message.has_position()) status.position = read_position(message.position());
   return status;
 }
@@ -112,6 +143,7 @@ supervision::MemberStatus write_status(const MemberStatus& status) {
   message.set_unbroken(status.unbroken);
   message.set_reached(status.reached);
   message.set_restored(status.restored);
+  write_past(status, message);
   message.set_description(status.description);
   if (status.position) write_position(*status.position, *message.mutable_position());
   return message;

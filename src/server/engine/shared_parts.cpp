@@ -75,6 +75,8 @@ void SharedParts::take_heartbeat(peers::Heartbeat heartbeat, Instant now) {
   if (std::ranges::count(other_servers(config), heartbeat.name) == 0)
     throw InputError("it knows no other server named " + in_quotes(heartbeat.name));
   highest_air.raise(heartbeat.highest_air);
+  if (heartbeat.highest_air.latest.lineage == heartbeat.lineage)
+    highest_air.note_version({heartbeat.highest_air.latest, heartbeat.saved});
   uplinks.take(heartbeat.survey, now);
   holders.heard(heartbeat.name, heartbeat.lineage, {heartbeat.applied, heartbeat.saved});
   deliveries.merge(heartbeat.lineage, heartbeat.delivered);

@@ -152,6 +152,7 @@ Server::~Server() = default;
 
 void Server::check() {
   parts_->engine.check();
+  parts_->supervisor.note_aired(parts_->node.highest_air.last_version());
   parts_->latent_faults.look(os::local_now(),
                              !parts_->config.only_site_left && parts_->supervisor.has_heard_later_list());
 }
