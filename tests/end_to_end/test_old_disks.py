@@ -362,3 +362,19 @@ def test_a_recovery_names_the_best_of_two_better_logs(make_feed):
         server.start()
     wait_until(lambda: all("to answer" in log_of(each) for each in (better, best)), "their disks")
     assert "s3 holds a better log" in kestrel("recover", worst.config, check=False).stderr
+
+
+def test_a_recovery_that_reached_only_one_other_server_can_be_run_again(make_feed, tmp_path):
+    feed = make_feed(servers=3)
+    survivor, reached, missed = feed.servers
+    feed.redis().hset("K0001", "bid", "2.00")
+    assert survivor.redis().hget("K0001", "bid") == "2.00"
+    feed.kill()
+    # This leaves on one disk what the order would have.
+    copy(survivor.data, reached.data)
+    kestrel(
+        "recover", reached.config, "--accept-loss-after", offered_version(reached), "--confirm-off", "s1,s3"
+    )
+    shutil.rmtree(missed.data)
+    recover(feed, survivor)
+    assert feed.start().redis().hget("K0001", "bid") == "2.00"

@@ -58,7 +58,9 @@ void keep_discards(const ClusterSettings& settings, const LogFolder& folder, con
     keep_member(member, home(origin_of(member) > served.origin) / "log" / member.filename());
   for (const StoredCheckpoint& each : checkpoints)
     keep_file(each.path, home(each.state.lineage > served.lineage) / "checkpoints" / each.path.filename());
-  if (exists(settings.heard_file)) keep_file(settings.heard_file, kept / settings.heard_file.filename());
+  for (const fs::path& file : {settings.heard_file, settings.certificates_file}) {
+    if (exists(file)) keep_file(file, kept / file.filename());
+  }
   sync_tree(kept);
   spdlog::warn("log: this disk holds a history that the feed does not go on from. It is kept in {}",
                kept.string());

@@ -1,5 +1,6 @@
 #include "server/cluster/logged_servers.h"
 
+#include "server/cluster/certificate_book.h"
 #include "server/cluster/servers_off.h"
 #include "server/etcd_log/member_reads.h"
 
@@ -29,12 +30,14 @@ config::ServerList read_logged_servers(etcd_log::EtcdClient& member) {
 }
 
 bool commit_servers(etcd_log::EtcdClient& member, const config::ServerList& next, Duration timeout,
-                    const config::ServerList& present) {
+                    const config::ServerList& present, const std::string& serial) {
   const config::ServerList last = read_logged_servers(member);
   if (last.revision + 1 != next.revision) return last == next;
   etcd_log::EtcdTransaction change = writing_of(next);
   for (const config::ServerAddress& server : next.servers) {
-    if (!present.holds(server)) put_off(change, server.name);
+    if (present.holds(server)) continue;
+    put_off(change, server.name);
+    if (!serial.empty()) put_certificate(member, change, server, serial);
     if (!present.place_of(server.name)) put_unstarted(change, server.name);
   }
   if (last.revision == 0) {

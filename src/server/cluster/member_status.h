@@ -3,6 +3,7 @@
 
 #include <bitset>
 #include <optional>
+#include <set>
 #include <string>
 #include <tuple>
 #include <vector>
@@ -118,6 +119,7 @@ struct MemberStatus {
   bool stopping = false;           ///< It is about to stop, and could not join again beside a silent voter.
   bool slow_link = false;          ///< Its link has held up a copy of the log, and it has not voted since.
   std::vector<std::string> servers_off;  ///< While it writes: as its log has them.
+  std::set<std::string> revoked;         ///< The serials of the certificates that it refuses.
   Landmark aired;                        ///< The last that it has heard of, on the air or in a heartbeat.
   LineageName served_name = 0;           ///< Of the last log that has opened on its disk.
   /// While it votes, or once surveyed: the latest lineages of that log, with its own last.

@@ -180,6 +180,7 @@ class Supervisor::Parts {
   bool follow_list(const MemberStatuses& statuses) {
     for (const std::optional<MemberStatus>& other : statuses) {
       if (other) status_.hear_of(other->list);
+      if (other && other->writes && !member_) book_.hear_of(other->revoked);
     }
     const bool reads_log = open_ && status_.get().writes;
     if (!list_.follow(reads_log ? read_logged_servers(*member_->client) : status_.heard_list())) return false;
@@ -346,6 +347,7 @@ class Supervisor::Parts {
       return;
     try {
       member_->process.refuse(revoked);
+      end_links(member_->process.id(), member_port());
     } catch (const std::system_error& error) {
       spdlog::warn("log: {}", error.what());
     }

@@ -89,6 +89,7 @@ std::optional<MemberStatus> read_status(const supervision::MemberStatus& message
   status.unbroken = message.unbroken();
   status.reached = message.reached();
   status.restored = message.restored();
+  status.revoked = {message.revoked().begin(), message.revoked().end()};
   read_past(message, status);
   if (message.has_position()) status.position = read_position(message.position());
   return status;
@@ -143,6 +144,7 @@ supervision::MemberStatus write_status(const MemberStatus& status) {
   message.set_unbroken(status.unbroken);
   message.set_reached(status.reached);
   message.set_restored(status.restored);
+  message.mutable_revoked()->Assign(status.revoked.begin(), status.revoked.end());
   write_past(status, message);
   message.set_description(status.description);
   if (status.position) write_position(*status.position, *message.mutable_position());
@@ -349,9 +351,11 @@ bool SupervisorLinks::ask_to_leave(std::size_t server) {
   return etcd_log::call(*links_[server].stub, &Stub::Leave, links_[server].envelope, kAskTimeout).has_value();
 }
 
-bool SupervisorLinks::change_servers(std::size_t server, const config::ServerList& next) {
+bool SupervisorLinks::change_servers(std::size_t server, const config::ServerList& next,
+                                     const std::string& serial) {
   supervision::Request request = links_[server].envelope;
   request.set_list(config::encode_server_list(next));
+  request.set_serial(serial);
   return etcd_log::call(*links_[server].stub, &Stub::ChangeServers, request, kChangeTimeout).has_value();
 }
 
@@ -360,6 +364,7 @@ bool SupervisorLinks::order_restore(std::size_t server, const RestoreOrder& orde
   request.mutable_left_out()->Assign(order.left_out.begin(), order.left_out.end());
   request.mutable_recipients()->Assign(order.recipients.begin(), order.recipients.end());
   request.mutable_stops()->Assign(order.stops.begin(), order.stops.end());
+  request.mutable_revoked()->Assign(order.revoked.begin(), order.revoked.end());
   request.set_lineage(order.state.lineage);
   request.set_version(order.state.version);
   request.set_list(config::encode_server_list(order.servers));

@@ -106,15 +106,16 @@ engine::Gauges NodeContext::gauges() const {
   return gauges;
 }
 
-bool NodeContext::catch_up() const {
+std::optional<etcd_log::LogHead> NodeContext::catch_up() const {
   constexpr Duration kTimeout = std::chrono::seconds(2);
   if (const failover::NodeStatus now = node_status.get();
       now.role < failover::Role::kStandby || !now.barred.empty())
-    return false;
+    return std::nullopt;
   const std::optional<etcd_log::LogHead> head = log.write_marker(kTimeout);
-  return head && node_status.wait_for(kTimeout, [&](const failover::NodeStatus& now) {
+  const bool has_it = head && node_status.wait_for(kTimeout, [&](const failover::NodeStatus& now) {
     return now.lineage == head->lineage && now.version >= head->version;
   });
+  return has_it ? head : std::nullopt;
 }
 
 }  // namespace kestrel::node

@@ -48,6 +48,7 @@ cluster::ClusterSettings supervisor_settings(const settings::ServerConfig& confi
   };
   if (!config.only_site_left) settings.list_file = config.server_list_file();
   settings.list_changed = [&config](const config::ServerList& list) { config.directory->set(list); };
+  settings.certificates_file = config.certificates_file();
   settings.discard_folder = uplink::discard_folder(config);
   settings.heard_file = uplink::highest_air_file(config);
   settings.staging_file = checkpoint::staged_path(config.checkpoint_folder());

@@ -92,6 +92,7 @@ struct ServerConfig {
   [[nodiscard]] std::filesystem::path spare_key_file() const { return signing_key_file.string() + ".spare"; }
   [[nodiscard]] std::filesystem::path kept_key_file() const { return data_folder / "kept-signing.key"; }
   [[nodiscard]] std::filesystem::path server_list_file() const { return data_folder / "servers"; }
+  [[nodiscard]] std::filesystem::path certificates_file() const { return data_folder / "certificates"; }
   [[nodiscard]] std::filesystem::path log_folder() const { return data_folder / "log"; }
 };
 
