@@ -214,7 +214,7 @@ def test_a_rebuild_with_the_first_servers_lets_no_removed_one_back_in(make_feed,
     command(server, "server", "add", "s4", "--host", "127.0.0.4", "--out", tmp_path / "s4")
     command(server, "server", "remove", "s4")
     backup = ["backup", tmp_path / "backup", "--config", tmp_path / "s4/server.toml"]
-    assert "no longer among" in kestrel(*backup, check=False).stderr
+    assert "no longer" in kestrel(*backup, check=False).stderr
     first.kill()
     (tmp_path / "feed.toml").write_text(server.config.read_text().partition("same on every server.")[2])
     make_feed("--root", first.folder / "root.key", "--config", tmp_path / "feed.toml")

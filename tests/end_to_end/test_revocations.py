@@ -9,8 +9,8 @@ import pytest
 
 from harness import kestrel, wait_until
 from test_known_faults import known_fault
-from test_new_histories import lists_members
-from test_old_disks import recover
+from test_new_histories import PLAIN, lists_members
+from test_old_disks import offered_version
 from test_server_changes import await_end, change, place
 from test_two_sites import survive
 
@@ -75,7 +75,9 @@ def test_a_recovery_from_other_log_folders_keeps_the_revocations(make_feed):
     shutil.rmtree(first.data / "log")
     for server in others:
         shutil.rmtree(server.data)
-    recover(feed, first)
+    version = offered_version(first)
+    feed.start_around(first)
+    kestrel("recover", first.config, "--accept-loss-after", version, *PLAIN)
     feed.start()
     wait_until(
         lambda: not any(lists_members(server, former) for server in others), "the others to hear of it"
