@@ -18,6 +18,7 @@
 
 **What failed on the way.** With no excuse for a near price at all, a shipped layout asked about a bond fund. Comparing every word of the names raised 34 questions on the real S&P 500 file, half of them for the word REIT.
 Freeing a column at first settled its odd row unasked, which overruled the check of that row's price (`FreeColumns.OverruleNoCheckOfAnotherColumn`).
+A model tester then passed `1.23e+06`, `NaN`, and a reversal in a column that had been all zeros (`Signs.NorTheFirstAfterZeros`). Those are mended too.
 
 **Cost.** Of 688 ordinary files, 683 still give their number at first try, and 50 are still complete. Those with an open question went from 465 to 467.
 The real file of 490 shares, under Nasdaq's names of three years before, has 18 names that are asked about once, where it had 3. Layouts gain `signs`, which 0.5.0 cannot read.

@@ -18,6 +18,10 @@
 
 A very dear share that is listed twice no longer counts as a mark, unless its price is round.
 
+**What failed on the way.** A model tester found that one format's century was applied to the others, that `%19y` took 55 for 1955, and that a volume of 850312 was refused as a date.
+A new rating on a day with no price also passed for a heading (`FilesEnd.NorIsANewRatingOnADayWithNoPrice`). A chain of options that had moved by a strike passed for a slip
+(`ResavedFiles.AChainOfOptionsMayMoveByAStrike`). All five are mended, so a slip among prices that run in order is loaded.
+
 **Cost.** Test data whose prices are drawn afresh each day needs `--trust-file`, as does a ticker that passes to another company overnight. A source with `%y` and dates of the last century
 needs `%19y`. A list of several markets whose prices in `GBP` are mostly 50 or more needs its rules written by hand.
 

@@ -40,6 +40,14 @@ TEST(Signs, NorIsOneInAColumnOfSales) {
   EXPECT_THAT(desk.open(), ElementsAre("line 3"));
 }
 
+TEST(Signs, NorTheFirstAfterZeros) {
+  Desk desk;
+  ASSERT_EQ(desk.confirm("Ticker,Bought,Sold / AAA,100,0", {{"Bought", "quantity"}, {"Sold", "subtract"}}),
+            "1000 USD");
+  EXPECT_EQ(desk.value("Ticker,Bought,Sold / AAA,100,10"), "900 USD");
+  EXPECT_EQ(desk.confirm("Ticker,Bought,Sold / AAA,100,-10"), "'line 2' is still open");
+}
+
 TEST(Signs, ADebtMayTurnToCredit) {
   for (const std::string label : {"Margin balance", "Loan"}) {
     Desk desk;
@@ -53,7 +61,8 @@ TEST(Signs, ADebtMayTurnToCredit) {
 
 TEST(Quantities, OneThatASpreadsheetHasShortenedIsNotValued) {
   Desk desk;
-  EXPECT_EQ(desk.value("Symbol,Qty / AAA,1.23E+06 / BBB,1"), "partial 20 USD");
+  for (const std::string cell : {"1.23E+06", "1.23e+06", "1.23E6"})
+    EXPECT_EQ(desk.value("Symbol,Qty / AAA," + cell + " / BBB,1"), "partial 20 USD") << cell;
   EXPECT_EQ(desk.value("Symbol,Qty / AAA,1.2345E+04 / BBB,1"), "123470 USD");
 }
 
@@ -62,7 +71,7 @@ TEST(Quantities, OneThatIsUnknownIsNoZero) {
   const std::string start = "Ticker,ISA,SIPP / BBB,1,2 / AAA,10,";
   ASSERT_EQ(desk.confirm(start + "5", {{"ISA", "quantity"}, {"SIPP", "quantity"}}), "210 USD");
   EXPECT_EQ(desk.value(start + "-"), "160 USD");
-  for (const char* cell : {"?", "??", "..."})
+  for (const char* cell : {"?", "??", "...", "NaN", "n/a"})
     EXPECT_THAT(desk.value(start + cell), AnyOf(StartsWith("unconfirmed"), StartsWith("partial"))) << cell;
 }
 

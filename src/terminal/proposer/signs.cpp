@@ -10,6 +10,7 @@ using namespace valuation;
 struct Negated {
   std::vector<std::size_t> plain;
   std::vector<std::size_t> with_minus;
+  bool is_cash = false;
 };
 
 /// The value, line or title that negates the row. Empty if nothing does, or only a choice on this very
@@ -35,9 +36,10 @@ std::map<std::string, Negated> negated_rows(const Draft& draft) {
     const RowReading& use = draft.reading->rows[index];
     if (!use.holding) continue;
     const auto add = [&](const std::string& negator, double amount) {
-      if (negator.empty() || amount == 0) return;
+      if (negator.empty()) return;
       Negated& rows = negated[folded(negator)];
-      (amount > 0 ? rows.plain : rows.with_minus).push_back(index);
+      rows.is_cash = use.effect == Effect::kCash;
+      if (amount != 0) (amount > 0 ? rows.plain : rows.with_minus).push_back(index);
     };
     add(negator_of(draft, index), use.quantity ? use.quantity->approximate() : use.value.value_or(0));
     const std::vector<Column>& columns = draft.table_of(use).columns;
@@ -56,13 +58,16 @@ void doubt_signs(Draft& draft) {
   for (const auto& [negator, rows] : negated_rows(draft)) {
     const std::string plus = negator + " positive";
     const std::string minus = negator + " negative";
-    const bool most_have_minus = rows.with_minus.size() > rows.plain.size();
+    // Zeros settle only the sign that cannot mislead: none on a sale, and a minus on a debt.
+    const bool are_zeros = rows.plain.empty() && rows.with_minus.empty();
+    const bool most_have_minus = are_zeros ? rows.is_cash : rows.with_minus.size() > rows.plain.size();
     const bool is_minus_usual =
         draft.base.signs.contains(minus) || (most_have_minus && !draft.base.signs.contains(plus));
     for (const std::size_t index : is_minus_usual ? rows.plain : rows.with_minus)
       reopen_row(draft, index,
                  "it is taken off, though its sign is not the usual one. Is it a reversal or a credit?");
-    const bool has_minus = rows.plain.empty() || (is_minus_usual && !rows.with_minus.empty());
+    const bool has_minus =
+        rows.plain.empty() == rows.with_minus.empty() ? is_minus_usual : rows.plain.empty();
     draft.layout.signs.erase(has_minus ? plus : minus);
     draft.layout.signs.insert(has_minus ? minus : plus);
   }

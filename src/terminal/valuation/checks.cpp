@@ -34,11 +34,12 @@ bool may_go_on(const Row& row, std::size_t column, char decimal_mark) {
 
 /// Whether digits are missing before its point, as in a spreadsheet's 1.23E+06 for 1234567.
 bool is_shortened(std::string_view cell) {
-  const std::size_t mark = cell.find("E+");
+  const std::size_t mark = cell.find_first_of("Ee");
   if (mark == std::string::npos || !any_number_in(cell)) return false;
   const auto digits =
       std::ranges::count_if(cell.substr(0, mark), [](char byte) { return byte >= '0' && byte <= '9'; });
-  return static_cast<double>(digits) <= any_number_in(cell.substr(mark + 2)).value_or(Amount()).approximate();
+  return digits > 0 &&
+         static_cast<double>(digits) <= any_number_in(cell.substr(mark + 1)).value_or(Amount()).approximate();
 }
 
 /// A sign may serve several currencies, and those of rare ones are not known.

@@ -159,6 +159,7 @@ TEST_F(Draft, TakesNoRecordForARemark) {
   const std::string start = "symbol,bid,ask\nAAA,1,2\nBBB,3,4\n";
   EXPECT_EQ(drafted(start + "ABRpA,,\nOPEN,,\nSUM,7,8"), "AAA 1 2 / ABRpA   / BBB 3 4 / OPEN   / SUM 7 8");
   EXPECT_EQ(drafted(start + "EOF,,\n", {.footer_rows = 0}), "AAA 1 2 / BBB 3 4 / EOF  ");
+  EXPECT_THAT(drafted(start + "EOF,,", {.footer_rows = 0}), HasSubstr("its last row has no line break"));
   EXPECT_EQ(drafted("symbol,name,bid\nAAA,Alpha,1\nBBB,Beta,2\nEND,Endeavour,\n"),
             "AAA 'Alpha' 1 / BBB 'Beta' 2 / END 'Endeavour' ");
   EXPECT_EQ(drafted("name,bid\nAlpha Inc,1\nBeta Inc,2\nTotal SA,\n"),
@@ -543,6 +544,12 @@ TEST_F(Draft, GuessesNoCenturyForALateYear) {
   EXPECT_EQ(drafted(gilts, {.date_formats = {"%d/%m/%20y"}}),
             "A 2019686400000000000 / B 3155760000000000000");
   EXPECT_EQ(drafted(gilts, {.date_formats = {"%d/%m/%19y"}}), "A 2019686400000000000 / B 0");
+  EXPECT_EQ(
+      drafted("symbol,issued,due\nA,01/01/70,70-01-01\n", {.date_formats = {"%d/%m/%19y", "%20y-%m-%d"}}),
+      "A 0 3155760000000000000");
+  EXPECT_EQ(drafted("symbol,due\nA,01/01/55\n", {.date_formats = {"%d/%m/%19y"}}), "A 2682374400000000000");
+  EXPECT_EQ(drafted("symbol,due,size\nA,340101,850312\nB,,7\n", {.date_formats = {"%y%m%d"}}),
+            "A 2019686400000000000 850312 / B  7");
 }
 
 TEST_F(Draft, KeepsAnExportedTextThatLooksLikeAFormula) {

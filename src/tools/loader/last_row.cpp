@@ -15,6 +15,8 @@ namespace {
 
 /// Fewer records show nothing that is usual in their file.
 constexpr std::size_t kRecordsThatShowAHabit = 10;
+/// A column of ratings or sectors has fewer.
+constexpr std::size_t kTextsThatShowNames = 256;
 
 bool has_lost_a_digit(const Value& live, const Value& given) {
   const auto* before = std::get_if<std::int64_t>(&live);
@@ -90,6 +92,9 @@ void LastRow::add(std::size_t index, const std::optional<Row>& live) {
       if (live && has_value((*live)[at]) && !is_written_as_label((*live)[at])) column.new_label = index;
     }
     if (const auto* number = std::get_if<std::int64_t>(&given)) column.sum += static_cast<double>(*number);
+    if (const auto* text = std::get_if<std::string>(&given);
+        text != nullptr && column.texts.size() < kTextsThatShowNames)
+      column.texts.insert(*text);
     if (given == column.latest) continue;
     column.latest = given;
     ++column.runs;
@@ -144,7 +149,8 @@ bool LastRow::is_cut() const {
 void LastRow::check() const {
   for (const Column& column : columns_) {
     std::optional<std::size_t> heading = column.labels > 1 ? std::nullopt : column.new_label;
-    if (!heading && 2 * column.runs > file_.records.size()) heading = column.replaced;
+    if (!heading && column.texts.size() >= std::min(kTextsThatShowNames, file_.records.size() / 2))
+      heading = column.replaced;
     if (!heading || 10 * column.changed >= file_.records.size()) continue;
     throw LoadRefused(
         Objection::kRemark,

@@ -64,6 +64,13 @@ TEST_F(FilesEnd, NeitherAStatusNorARowsNumberIsASign) {
   EXPECT_EQ(feed.load(text + "Z,Halted,,21\n").changed.count, 1);
 }
 
+TEST_F(FilesEnd, NorIsANewRatingOnADayWithNoPrice) {
+  std::string rows;
+  for (int row = 0; row < 30; ++row) rows += fmt::format("S{0},Baa{1},5{0},\n", row, 1 + row % 3);
+  feed.load("Symbol,Name,Close,Lot\nR,Aaa,90,\n" + rows);
+  EXPECT_EQ(feed.load("Symbol,Name,Close,Lot\nR,B+,,\n" + rows).changed.count, 1);
+}
+
 TEST_F(FilesEnd, AWholeNumberThatWasCutIsNotStored) {
   EXPECT_EQ(ending_with("T,Tau,800,623"), Objection::kRemark);
   EXPECT_EQ(ending_with("T,Tau,800,623\n"), std::nullopt);

@@ -88,6 +88,23 @@ TEST_F(ResavedFiles, PricesThatHaveLeftTheirRowsAreRefused) {
   EXPECT_EQ(load(closes), std::nullopt);
 }
 
+TEST_F(ResavedFiles, AChainOfOptionsMayMoveByAStrike) {
+  const auto chain = [](int strikes) {
+    std::string text = "Symbol,Close\n";
+    for (int row = 0; row < 12; ++row) text += fmt::format("K{},{}\n", row, 100 << (row + strikes));
+    return text + "Z1,5\nZ2,6\nZ3,7\n";
+  };
+  feed.load(chain(0));
+  EXPECT_EQ(feed.load(chain(1)).changed.count, 12);
+}
+
+TEST_F(ResavedFiles, ASlipAmongPricesInOrderIsRefused) {
+  feed.roll(thirty_closes(std::identity()));
+  const auto objection =
+      objection_to([&] { feed.load(thirty_closes([](int close) { return close + 137; })); });
+  expect_failure("they are loaded", [&] { EXPECT_TRUE(objection) << "they are loaded"; });
+}
+
 TEST(ResavedTexts, ReplaceNoneOfTheFeeds) {
   TestFeed feed;
   feed.declare(R"(name = "main"

@@ -19,19 +19,24 @@ bool are_within(std::int64_t one, std::int64_t other, double factor) {
 
 bool has_moved_far(const PriceChange& change) { return !are_within(change.given, change.live, kFarMove); }
 
-/// Nearly all that have moved far are near the feed's price for the row that lies `step` below.
+/// Nearly all that have moved far are near the feed's price for the row that lies `step` below. Rows whose
+/// prices run in order are not judged, since a chain of options does move along its strikes.
 bool have_slipped(std::span<const PriceChange> changes, std::ptrdiff_t step) {
   std::set<std::int64_t> prices;
-  std::ptrdiff_t slipped = 0;
+  std::size_t judged = 0;
+  std::size_t slipped = 0;
   for (std::size_t at = 0; at < changes.size(); ++at) {
     const std::size_t other = at + static_cast<std::size_t>(step);
-    if (other >= changes.size() || !has_moved_far(changes[at]) ||
-        !are_within(changes[at].given, changes[other].live, kNearMove))
-      continue;
+    const std::size_t opposite = at - static_cast<std::size_t>(step);
+    if (std::max(other, opposite) >= changes.size() || !has_moved_far(changes[at])) continue;
+    const auto [least, most] = std::minmax(changes[other].live, changes[opposite].live);
+    if (least <= changes[at].live && changes[at].live <= most) continue;
+    ++judged;
+    if (!are_within(changes[at].given, changes[other].live, kNearMove)) continue;
     ++slipped;
     prices.insert(changes[at].given);
   }
-  return prices.size() >= kLeastSlipped && 4 * slipped >= 3 * std::ranges::count_if(changes, has_moved_far);
+  return prices.size() >= kLeastSlipped && 4 * slipped >= 3 * judged;
 }
 
 /// In any market the dear stay dearer than the cheap. So the logarithms of the moves vary far less than those
