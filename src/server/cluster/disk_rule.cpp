@@ -323,7 +323,9 @@ Loss loss_without_the_silent(const MemberStatuses& statuses, ServerSet site) {
   if (unread.any() || later.any() || last_promised(statuses) > best.position->generation) return Loss::kAny;
   // One that runs with its own site alone numbers the voters by that shorter list.
   const ServerSet others = best.list.servers.size() == statuses.size() ? silent : ServerSet();
-  return were_a_quorum(others, best.voters) ? Loss::kIfAlone : Loss::kNone;
+  // Another voter may have been told to go on while this site was down.
+  const bool may_be_outrun = (others & best.voters.latest).any() && !best.unbroken;
+  return may_be_outrun || were_a_quorum(others, best.voters) ? Loss::kIfAlone : Loss::kNone;
 }
 
 std::optional<std::size_t> best_disk(const MemberStatuses& statuses) {

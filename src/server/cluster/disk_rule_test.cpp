@@ -202,7 +202,10 @@ TEST(DiskRule, ASurvivorIsSureOfEveryUpdateOnlyIfTheOtherSiteWasNoQuorum) {
     survivor.list.servers.resize(3);
     return loss_without_the_silent({kSilent, kSilent, survivor}, 0b100);
   };
-  EXPECT_EQ(loss(among(0b101)), Loss::kNone);
+  MemberStatus unbroken = among(0b101);
+  unbroken.unbroken = true;
+  EXPECT_EQ(loss(unbroken), Loss::kNone);
+  EXPECT_EQ(loss(among(0b101)), Loss::kIfAlone);
   EXPECT_EQ(loss(among(0b111)), Loss::kIfAlone);
   EXPECT_EQ(loss(among(0b101, 0b100)), Loss::kIfAlone);
   EXPECT_EQ(loss(among({})), Loss::kIfAlone);
@@ -259,6 +262,43 @@ TEST(DiskRule, ThreeOfFourVotersGoOnThoughTheFifthServerIsSilentToo) {
   expect_failure("waiting for d, e to answer", [&] {
     const Decision decision = at_once({unbroken, unbroken, restarted, kSilent, kSilent});
     EXPECT_EQ(decision.action, kSeed) << decision.reason;
+  });
+}
+
+// The move has taken a off the voters, and its new machine has yet to vote.
+TEST(DiskRule, TwoOfThreeGoOnWhenOneOfThemHasJustMoved) {
+  MemberStatus survivor = failing();
+  survivor.voters = among(0b110).voters;
+  expect_failure("waiting for b to answer", [&] {
+    const Decision decision = in_the_end({emptied(), kSilent, survivor}, 2);
+    EXPECT_NE(decision.action, kWait) << decision.reason;
+  });
+}
+
+TEST(DiskRule, ASeedThatFailedBesideASilentServerIsTriedAgain) {
+  MemberStatus promised = among(0b01111);
+  promised.promise.generation = 2;
+  expect_failure("waiting for e to answer", [&] {
+    const Decision decision = at_once({promised, promised, promised, promised, kSilent});
+    EXPECT_EQ(decision.action, kSeed) << decision.reason;
+  });
+}
+
+TEST(DiskRule, ASurvivorGoesOnAfterARestart) {
+  expect_failure("waiting for a, b to answer", [] {
+    const Decision decision = at_once({kSilent, kSilent, among(0b100)}, 2);
+    EXPECT_EQ(decision.action, kSeed) << decision.reason;
+  });
+}
+
+TEST(DiskRule, AServerFollowsARestoreThoughOneThatItReachedHasANewDisk) {
+  MemberStatus renewed = writing();
+  renewed.lineage = 9;
+  MemberStatus reached = renewed;
+  reached.reached = 9;
+  expect_failure("two histories", [&] {
+    const Decision decision = at_once({among(0b111), reached, renewed});
+    EXPECT_EQ(decision.action, kJoin) << decision.reason;
   });
 }
 

@@ -75,6 +75,7 @@ class Supervisor::Parts {
   OwnStatus& status() { return status_; }
   [[nodiscard]] bool is_displaced() const { return list_.is_displaced(); }
   [[nodiscard]] Serials revoked() const { return book_.revoked(); }
+  void note_shutdown() { shuts_down_ = true; }
 
  private:
   ClusterSettings with_book(ClusterSettings settings) const {
@@ -107,7 +108,7 @@ class Supervisor::Parts {
     }
     if (member_) {
       if (open_) await_removal_of_silent_voter();
-      if (open_ && has_sites()) commit_off(*member_->client, own_name(), kProbeTimeout);
+      if (open_ && has_sites() && shuts_down_) commit_off(*member_->client, own_name(), kProbeTimeout);
       hand_over_leadership();
       vote_until_removed();
     }
@@ -534,6 +535,7 @@ class Supervisor::Parts {
   etcd_log::LogHead head_;  ///< Of the member's log, when it began to vote.
   Version held_ = 0;        ///< The member has applied it, which etcd does only once its disk holds it.
   MemberStarter starter_;
+  std::atomic<bool> shuts_down_ = false;
   bool asks_through_others_ = false;
   bool seeding_ = false;      ///< The member began as a seeder.
   bool open_ = false;         ///< The server has been given the member.
@@ -571,6 +573,8 @@ std::string Supervisor::describe() const { return parts_->describe(); }
 std::optional<RestoreOrder> Supervisor::ordered_restore() const { return parts_->ordered_restore(); }
 
 void Supervisor::note_aired(const Landmark& aired) { parts_->status().note_aired(aired); }
+
+void Supervisor::note_shutdown() { parts_->note_shutdown(); }
 
 bool Supervisor::must_leave() const { return parts_->status().must_leave(); }
 

@@ -196,6 +196,7 @@ bool Server::await_displacement(const std::function<bool()>& stopped) {
 }
 
 void Server::leave() {
+  parts_->supervisor.note_shutdown();
   NodeContext& node = parts_->node;
   node.forwarder.close("the server is stopping");
   node.leaving = true;
