@@ -12,6 +12,6 @@ each fade within a second.
 **On the way.** At first each new broadcaster began that count afresh, and 4 of 13 writes were still late. One fade is now enough at a relay that has lately failed another server.
 No write was late in six runs at 29 to 50%, in which 2 to 6 were acknowledged.
 
-**Cost.** Such fades stop publishing. If all servers share them, the air moved about every 4 s before that last change, and it was not counted again.
+**Cost.** Such fades stop publishing. If all servers share them, the air moves every 3 or 4 s.
 
 **Test.** `AirForARelay.KeepsFadingThroughTheGoodSpellsBetweenItsOutages`.

@@ -21,6 +21,9 @@ The tester's script then gave these, in one run of 45 s each:
 
 With the low `--rate`, the feed never became healthy.
 
+**On the way.** A model tester then found that 8% loss on 300 kbit/s passed the limit by chance, and made the feed unhealthy in 6 of 36 samples. Nothing is now withheld from the monitors
+until the loss has stayed over the limit for half a second and 64 packets, or passes half. The table is from before that change.
+
 **Cost.** Loss near the limit that all servers share causes handovers that do not help. Past it, publishing stops until the way is mended or `design_loss` is raised.
 
 **What it leaves.** The count is of bytes. A filter that drops just one small channel, or just the keys, stays under the limit. Only a witness notices that.

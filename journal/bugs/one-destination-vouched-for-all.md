@@ -21,6 +21,9 @@ to a further relay. A witness's word that it could read stood for the next 3 s. 
 **Rejected.** The monitors could have been shown only what all destinations had repeated. One dead site would then have held back the log, and its return would have
 made the sound sites' terminals wait behind a replay of the whole outage.
 
+**On the way.** A model tester found that a one-way site whose witness reads only some channels now refuses the others. A witness's choice does not show what its site carries, so that stays.
+Listing the site in `unwatched` frees those channels and keeps the witness's own guarded. The status now says so, as `test_a_witness_of_some_channels_guards_those_of_an_unwatched_site` checks.
+
 **What it leaves.** To the terminals behind a destination that returns, its outage is a fade, which repair or the pages close. A server writes its file about once a second, so
 a further relay that hangs in its first second can still be forgotten. Nothing can tell of silent loss where nothing answers or listens, which
 `test_no_write_is_acknowledged_that_is_lost_beyond_the_last_relay` shows as an expected failure.

@@ -273,6 +273,23 @@ def test_no_write_is_acknowledged_once_the_only_witness_is_cut_off(make_feed, tm
         assert arrives(feed, desk)
 
 
+def test_a_witness_of_some_channels_guards_those_of_an_unwatched_site(make_feed, tmp_path):
+    feed = make_feed(*CHANNELS, start=False)
+    set_air(feed, f'destinations = ["{DESK}"]', "terminals_on_group = true")
+    settings = terminal_file(feed, tmp_path, f'address = "{DESK}"\n')
+    settings.write_text('channels = ["options"]\n' + settings.read_text())
+    with Daemon(feed, tmp_path / "desk", settings) as desk:
+        add_witness(feed, desk, f'behind = "{DESK}"\n')
+        feed.servers[0].start()
+        assert refuses(feed, "list it in `unwatched` instead")
+        feed.servers[0].stop()
+        set_air(feed, f'unwatched = ["{DESK}"]')
+        assert arrives(feed.start(), desk, "K0100")
+        wait_until(lambda: write(feed), "an acknowledgement on another channel")
+        with dropping("udp dport 9103"):
+            assert write(feed, "K0100") is None
+
+
 def test_no_write_is_acknowledged_once_the_only_relay_has_hung(make_feed):
     feed = make_feed(start=False)
     set_air(feed, f'destinations = ["{NEAR}"]')

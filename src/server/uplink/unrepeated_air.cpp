@@ -61,11 +61,13 @@ bool UnrepeatedAir::is_lost(const std::list<Sent>& stretch, std::uint64_t repeat
   const Duration length = stretch.back().time - stretch.front().time;
   note_fade(own.share() > 0.5 ? length : Duration(), since);
   recent_.add(own, aging);
+  const bool loses_most = recent_.share() > 0.5;
   // Neither an outage nor another sender's air may weigh for long.
   recent_.lost = std::clamp(recent_.lost, -most_loss_ * recent_.sent, 2 * most_loss_ * recent_.sent);
   const bool is_losing = recent_.share() > most_loss_;
   losing_for_ = is_losing ? losing_for_ + std::min(aging, 0.5) : 0;
-  if (own.share() > most_loss_ && is_losing) return true;
+  // Bearable loss passes the limit by chance, but not for long.
+  if (own.share() > most_loss_ && (loses_most || losing_for_ >= 1)) return true;
   if (own.share() > 0.5 && length >= kShortestOutage) return true;
   vouched_.add(own, aging);
   return false;

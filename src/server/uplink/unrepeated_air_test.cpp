@@ -82,6 +82,7 @@ TEST_F(AirForARelay, IsVouchedForThroughOrdinaryLossButNotThroughAnOutage) {
 TEST_F(AirForARelay, IsNotVouchedForThroughMoreLossThanTerminalsBear) {
   air.bear(0.15);
   EXPECT_EQ(carry(100, 9), 1000);
+  EXPECT_EQ(carry(15, 7), 150) << "it may be chance";
   carry(25, 7);
   EXPECT_EQ(carry(100, 7), 0);
   EXPECT_TRUE(air.keeps_losing());
