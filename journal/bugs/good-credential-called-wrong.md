@@ -6,8 +6,10 @@
 
 **Cause.** A login was judged by whatever publishers the server had.
 
-**Fix.** It catches up before it refuses a login. If it cannot, the login and the commands behind it are refused for now. Such a try still counts towards the five.
+**Fix.** It catches up before it refuses a login. If it cannot, the login and the command behind it are refused for now, and the connection closes. Such a try still counts towards the five.
+
+**On the way.** The connection first stayed open. A model tester saw its writes refused for good, since nothing made the client log in again.
 
 **Cost.** A wrong credential takes one read of the log.
 
-**Tests.** `Access.AServerThatIsBehindCallsNoCredentialWrongButCountsTheTries` and `TheCommandsBehindALoginThatCameTooEarlyAreRefusedOnlyForNow`.
+**Tests.** `Access.AServerThatIsBehindCallsNoCredentialWrongButCountsTheTries` and `ACommandBehindALoginThatCameTooEarlyIsRefusedForNowAndEndsTheConnection`.

@@ -95,10 +95,15 @@ TEST_F(Access, AServerThatIsBehindCallsNoCredentialWrongButCountsTheTries) {
   EXPECT_TRUE(session.finished());
 }
 
-TEST_F(Access, TheCommandsBehindALoginThatCameTooEarlyAreRefusedOnlyForNow) {
+TEST_F(Access, ACommandBehindALoginThatCameTooEarlyIsRefusedForNowAndEndsTheConnection) {
   feed.starting = true;
-  EXPECT_THAT(say("AUTH new\nHSET a bid 1\nPING\n"),
-              testing::MatchesRegex("-TRYAGAIN .* -REFUSED .* -TRYAGAIN .*"));
+  EXPECT_THAT(say("AUTH new\nHSET a bid 1\n"), testing::MatchesRegex("-TRYAGAIN .* -REFUSED .*"));
+  EXPECT_TRUE(session.finished());
+}
+
+TEST_F(Access, ALoginThatCameTooEarlyMayBeTriedAgain) {
+  feed.starting = true;
+  EXPECT_THAT(say("AUTH new\n"), StartsWith("-TRYAGAIN"));
   feed.starting = false;
   EXPECT_THAT(say("AUTH new\nPING\n"), testing::MatchesRegex("-WRONGPASS .* -NOAUTH .*"));
 }

@@ -209,7 +209,8 @@ void Session::run(Words words) {
   const CommandSpec& spec = find_command(words);
   if (!logged_in() && spec.role != Role::kLogin) {
     const std::string_view cause = client_.postponed_login();
-    throw CodedError(cause.empty() ? std::string(kNoAuth) : temporary_refusal(effect_of(spec), cause));
+    if (cause.empty()) throw CodedError(std::string(kNoAuth));
+    return hang_up(temporary_refusal(effect_of(spec), cause));  // A client logs in again only as it connects.
   }
   if (board_train(spec, words)) return;
   send_train();

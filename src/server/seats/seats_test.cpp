@@ -232,6 +232,18 @@ TEST_F(Seats, ThatEndedOverADayAgoStayEndedUnderASlowClock) {
   EXPECT_EQ(state_.package_of(1), kNone);
 }
 
+TEST_F(Seats, ThatAFastClockHasEndedAllHaveTheirTurnWithinTwoMinutesOfItsSetting) {
+  std::vector<Grant> grants;
+  for (Seat seat = 1; seat <= 300'000; ++seat) grants.push_back({seat * 3, kBoth, state_.today + 1});
+  grant(grants);
+  for (const Duration jump : {1000h, -1000h}) {
+    commit_.time += jump;
+    commit();
+  }
+  ASSERT_TRUE(state_.stranding);
+  expect_failure("longer", [&] { EXPECT_LE(turn_of_all_seats(state_), 2min) << "publishing waits longer"; });
+}
+
 struct EndedSeat : Seats {
   /// It ends while the servers are off.
   EndedSeat() {
