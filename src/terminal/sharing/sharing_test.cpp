@@ -3,6 +3,7 @@
 #include <future>
 #include <random>
 
+#include "expected_failure.h"
 #include "terminal/runtime/test_feed.h"
 #include "terminal/sharing/attached_terminal.h"
 #include "terminal/sharing/attachment.h"
@@ -348,6 +349,15 @@ TEST_F(Guests, OvertakenTransactionsOfTwoProgramsRunAgainTogether) {
     holder.join();
     return stamp.version == held;
   });
+}
+
+TEST_F(Guests, KeepTheirSnapshotsWhenAProgramThatHostsEnds) {
+  const Snapshot snapshot = guest.pin();
+  std::ignore = snapshot.read(moving_bids(), kPatience);
+  host.reset();
+  const Terminal daemon(feed.file(), as_daemon(feed));
+  expect_failure("the terminal that held the snapshot has ended",
+                 [&] { std::ignore = snapshot.read(moving_bids(), kPatience); });
 }
 
 TEST_F(Guests, OneTakesOverWhenAProgramThatHostsEnds) {
