@@ -149,10 +149,9 @@ void encode_checkpoint(Snapshot snapshot, const std::function<void(ByteView)>& w
       for (const Bytes& page : pieces) write(page);
     }
   }
-  if (snapshot.name == 0 && snapshot.servers.empty() && snapshot.revoked.empty()) return;
+  if (snapshot.name == 0 && snapshot.servers.empty()) return;
   out.fixed(snapshot.name);
-  out.text(snapshot.servers);
-  for (const std::string& serial : snapshot.revoked) out.text(serial);
+  out.raw(as_bytes(snapshot.servers));
   write(stored(piece));
 }
 
@@ -191,15 +190,12 @@ Checkpoint decode_checkpoint(const std::function<std::optional<ByteView>()>& nex
             });
   LineageName name = 0;
   std::string servers;
-  std::set<std::string> revoked;
   if (const std::optional<ByteView> last = next()) {
     const Bytes piece = expanded({last->begin(), last->end()});
     Reader in(piece);
     name = in.fixed<LineageName>();
-    servers = in.text();
-    while (!in.done()) revoked.emplace(in.text());
-    if ((name == 0 && servers.empty() && revoked.empty()) || next())
-      throw FormatError("the checkpoint goes on past its end");
+    servers = as_text(in.rest());
+    if ((name == 0 && servers.empty()) || next()) throw FormatError("the checkpoint goes on past its end");
   }
   return {feed,
           lineage,
@@ -208,8 +204,7 @@ Checkpoint decode_checkpoint(const std::function<std::optional<ByteView>()>& nex
           std::move(server_state),
           std::move(loads),
           std::move(servers),
-          name,
-          std::move(revoked)};
+          name};
 }
 
 }  // namespace kestrel::checkpoint

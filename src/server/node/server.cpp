@@ -4,7 +4,6 @@
 
 #include "base/os/clock.h"
 #include "base/os/file.h"
-#include "base/record/text.h"
 #include "server/cluster/supervisor.h"
 #include "server/node/background_tasks.h"
 #include "server/node/engine.h"
@@ -48,7 +47,6 @@ cluster::ClusterSettings supervisor_settings(const settings::ServerConfig& confi
   };
   if (!config.only_site_left) settings.list_file = config.server_list_file();
   settings.list_changed = [&config](const config::ServerList& list) { config.directory->set(list); };
-  settings.certificates_file = config.certificates_file();
   settings.discard_folder = uplink::discard_folder(config);
   settings.heard_file = uplink::highest_air_file(config);
   settings.staging_file = checkpoint::staged_path(config.checkpoint_folder());
@@ -98,13 +96,8 @@ struct Server::Parts {
   status::Report report() {
     status::Report own = own_report(node, supervisor.describe(), resp_server.counters());
     own["latent_faults"] = latent_faults.list();
-    const std::shared_ptr<const Schema> schema = node.state_machine.schema();
     const std::scoped_lock lock(air_mutex);
-    if (const auto name =
-            schema ? settings::unknown_channel(latest_air.settings, schema->channels) : std::nullopt)
-      own["latent_faults"].push_back("has settings under [air] for " + in_quotes(*name) +
-                                     ", which is no channel");
-    own["shared_settings"] = settings::shared_settings_of(config, latest_air);
+    own["shared_settings"] = settings::shared_settings_of(config, air_settings);
     own["planned_settings"] = planned_settings;
     return own;
   }
@@ -127,8 +120,9 @@ struct Server::Parts {
   settings::ServerConfig config;
   Recall recall;
   settings::FixedSettings fixed_settings;
+  /// As they were last read.
   std::mutex air_mutex;
-  settings::AirConfig latest_air = config.air;  ///< As it was last read.
+  broadcast::AirSettings air_settings = config.air.settings;  ///< As they were last read.
   settings::SharedSettings planned_settings;
   peers::FoldedLog resp_log;  ///< Apart from the warnings in the status, which anybody may read.
   os::Descriptor folder_lock = claim_folder(config.data_folder);
@@ -153,7 +147,6 @@ Server::~Server() = default;
 
 void Server::check() {
   parts_->engine.check();
-  parts_->supervisor.note_aired(parts_->node.highest_air.last_version());
   parts_->latent_faults.look(os::local_now(),
                              !parts_->config.only_site_left && parts_->supervisor.has_heard_later_list());
 }
@@ -166,10 +159,9 @@ std::vector<std::string> Server::reload(const settings::ServerConfig& config) {
   if (const std::shared_ptr<const Schema> schema = node.state_machine.schema())
     settings::check_room_for_channels(config.air.settings, schema->channels);
   node.transmitter.reload(uplink::read_air_setup(config));
-  node.sending.reload(config.air);
   node.access.reload(config);
   const std::scoped_lock lock(parts_->air_mutex);
-  parts_->latest_air = config.air;
+  parts_->air_settings = config.air.settings;
   return settings::changed_settings(parts_->fixed_settings, fixed_settings);
 }
 
@@ -196,7 +188,6 @@ bool Server::await_displacement(const std::function<bool()>& stopped) {
 }
 
 void Server::leave() {
-  parts_->supervisor.note_shutdown();
   NodeContext& node = parts_->node;
   node.forwarder.close("the server is stopping");
   node.leaving = true;

@@ -17,7 +17,6 @@ struct Arrival {
   Instant open_until;
   Duration round_trip{};
   Instant read;  ///< When they left the socket.
-  std::optional<Opening> opening;
 };
 
 class Session {

@@ -47,8 +47,7 @@ class SequencerTest : public testing::Test {
   Batch noise(const std::string& publisher, std::size_t records) {
     Batch batch{publisher};
     while (batch.commands.size() < records) {
-      const auto bid = static_cast<std::int64_t>(random());
-      batch.commands.push_back(set_bid(numbered_key(random() % 5000), bid));
+      batch.commands.push_back(set_bid(numbered_key(random() % 5000), static_cast<std::int64_t>(random())));
     }
     return batch;
   }

@@ -8,12 +8,13 @@ constexpr std::size_t kLeastRoomForReads = 400'000;
 
 }  // namespace
 
-HeardChannel::HeardChannel(ChannelIndex index, FollowedFeed& feed, SharedByReads& shared,
+HeardChannel::HeardChannel(ChannelIndex index, FollowedFeed& feed, Pins& pins, ReadsMemory& reads_memory,
                            std::uint32_t least_key_serial)
     : feed_(feed),
-      pins_(shared.pins),
+      pins_(pins),
       tuner_(index, feed, least_key_serial, *this),
-      reads_(std::max<std::size_t>(feed.settings().cache_bytes / 4 * 3, kLeastRoomForReads), shared) {}
+      reads_(std::max<std::size_t>(feed.settings().cache_bytes / 4 * 3, kLeastRoomForReads), pins,
+             reads_memory) {}
 
 void HeardChannel::reset() {
   reads_.forget_cache();
@@ -22,9 +23,9 @@ void HeardChannel::reset() {
   repairs_ = {};
 }
 
-void HeardChannel::on_commit(const Commit& commit) {
+void HeardChannel::on_commit(const Commit& commit, bool after_skip) {
   last_stamp_ = commit.reading();
-  pins_.committed(commit, index());
+  pins_.committed(commit, after_skip);
 }
 
 void HeardChannel::advance(Instant now) {
@@ -74,8 +75,6 @@ MemoryNeed HeardChannel::memory_need() const {
     }
     pages.bytes = std::max(pages.bytes, held);
   }
-  need.kept_bytes = cache->policy().claimed_bytes(OwnMarket::Claim::kKept);
-  need.favoured_bytes = cache->policy().claimed_bytes(OwnMarket::Claim::kRead);
   return need;
 }
 

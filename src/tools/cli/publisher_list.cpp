@@ -28,7 +28,9 @@ std::string publisher_line(const publishers::Publisher& publisher) {
   std::vector<std::string> terms{
       prefixes.empty() ? "every key" : fmt::format("keys under {}", fmt::join(prefixes, ", ")),
       fields.empty() ? "every field" : fmt::format("fields {}", fmt::join(fields, ", ")),
-      publisher.occasional ? "occasional" : fmt::format("silent after {} ms", deadline_ms_of(publisher))};
+      publisher.occasional ? "occasional"
+                           : fmt::format("silent after {} ms{}", deadline_ms_of(publisher),
+                                         publisher.silence_deadline ? "" : ", unless it only loads")};
   if (!may_list) terms.emplace_back("lists no new key");
   if (publisher.credentials.size() > 1)
     terms.push_back(fmt::format("{} credentials", publisher.credentials.size()));
