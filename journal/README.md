@@ -155,6 +155,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [cost-of-fixes-0.4.0](cost-of-fixes-0.4.0.md) | Time the fixes beside 0.3.0. The median acknowledgement is about 5% later. | |
 | [changed-tests-0.4.0](changed-tests-0.4.0.md) | Have a second reader judge every changed test and promise. Each of six readings tightened or put back a few checks. | |
 | [changed-tests-0.5.0](changed-tests-0.5.0.md) | The same for 0.5.0. Three checks were put back, and three faults that tests had hidden are now stated. | |
+| [changed-tests-0.6.0](changed-tests-0.6.0.md) | The same for 0.6.0. Seven checks had become looser, and two promises weaker. | |
 | [costs-of-0.5.0](costs-of-0.5.0.md) | Time the redesigns of runs, publishers, sources and restores against 0.4.0. The main number did not move. | |
 | [dependencies](dependencies.md) | Check each assumption against the library's source. | On etcd 3.5, by disk-rule |
 | [workloads](workloads.md) | Freeze workloads that do not happen to fit, so that no design learns one market's shape. | |
@@ -174,6 +175,21 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Open, wholly or in part
 
+- [An absence deleted what no file could bring back](bugs/absence-deleted-what-no-file-restores.md)
+- [A confirmation excused more than its owner had seen](bugs/excuses-in-later-holdings.md)
+- [Publishing resumes late behind the only witness](bugs/late-resumption-behind-a-witness.md)
+- [Up to half of the air could be lost before a relay, unnoticed](bugs/lossy-way-to-a-relay.md)
+- [Two checks need more room than they have](bugs/names-and-deleted-keys-without-room.md)
+- [Waits of the rule for disks that may be needless](bugs/needless-waits-of-the-disk-rule.md)
+- [One destination vouched for all, and earlier air for later](bugs/one-destination-vouched-for-all.md)
+- [Writes that raced through several servers ended on an older value](bugs/racing-writes-end-on-the-older.md)
+- [A renewal of the secrets stranded terminals that were off](bugs/renewal-strands-sleeping-terminals.md)
+- [A restart forgets which channels a dead relay leaves out](bugs/restart-forgets-a-relays-channels.md)
+- [`reunite` took a stale state for whole](bugs/reunion-of-a-stale-state.md)
+- [Anybody who reaches a relay's port can use up its rate](bugs/stranger-floods-a-relay.md)
+- [Loads and drafts took cells that had strayed or been spoilt](bugs/strayed-and-spoilt-cells.md)
+- [Overloaded servers have a takeover with no fault](bugs/takeover-among-overloaded-servers.md)
+- [Handovers and health go by thresholds](bugs/uplinks-judged-by-a-threshold.md)
 - [One large batch makes a channel of a slow link stale](bugs/large-batch-silences-a-slow-channel.md)
 - [A late channel is left behind while its reports queue](bugs/queued-late-channel-left-behind.md)
 - [A forked child keeps its parent's terminal, or hangs on its watch](bugs/forked-child-keeps-the-terminal.md)
@@ -298,6 +314,26 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Mended
 
+- [The restored feed confirmed a change that the restore had undone](bugs/change-confirmed-by-the-restored-feed.md)
+- [A fatal error passed for a shutdown](bugs/crash-passes-for-a-shutdown.md)
+- [Two thousand awaited reads did not drain after an outage](bugs/crowd-of-awaited-reads.md)
+- [A relay that kept fading vouched for what it never got](bugs/fades-before-one-of-two-relays.md)
+- [Encryption began, or never began, on a carrier whose keys nobody heard](bugs/first-key-on-an-unheard-carrier.md)
+- [A server that was behind called a good credential wrong](bugs/good-credential-called-wrong.md)
+- [A handshake that was dated too late let an old write undo a later one](bugs/handshake-dated-too-late.md)
+- [A large batch never had its turn on a full link](bugs/large-batch-never-has-its-turn.md)
+- [A rebuild took a lineage below the one on air](bugs/rebuild-below-a-known-lineage.md)
+- [An interrupted recovery could not be run again](bugs/recovery-cannot-be-repeated.md)
+- [A full cache lost every large block of a sender whose tag had been used](bugs/seals-of-a-sender-with-a-used-tag.md)
+- [Some settings were ignored without a word](bugs/settings-ignored-without-a-word.md)
+- [A slow `on_progress` kept an attached call far past its deadline](bugs/slow-progress-callback.md)
+- [A standing valuation stayed complete when the feed's name showed another security](bugs/standing-valuation-keeps-first-name.md)
+- [A starved sender announced too long a cycle](bugs/starved-sender-overstates-the-cycle.md)
+- [A stopped Python publisher's batch undid its successor's](bugs/stopped-publisher-goes-on-sending.md)
+- [`survive` said that nothing was lost when writes were](bugs/survivor-sure-of-too-much.md)
+- [`/v1/value` passed over the parts of a form that it did not know](bugs/unknown-parts-of-a-form.md)
+- [Reports that had come whole did not count as sent, behind one that was known to be missed](bugs/whole-reports-behind-a-missed-one.md)
+- [A witness whose seat lacked a channel kept the feed unhealthy](bugs/witness-without-a-channel.md)
 - [An overtaken asyncio call does its work on the event loop](bugs/awaited-work-runs-on-the-loop.md)
 - [Attached transactions starve each other](bugs/attached-transactions-starve.md)
 - [Giving way to a daemon could cancel a transaction, or end a program's answers](bugs/giving-way-to-a-daemon.md)

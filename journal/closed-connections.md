@@ -73,10 +73,5 @@ Before this rule it was 3, 2, 1 and 2, but the older value stood in 11, 7, 5 and
 If the network, not the server, holds a backlog up, a half close behind it cannot be told from a publisher that is still sending.
 
 A write that arrives well ahead of its close, or through a proxy that takes the replies and holds the writes, is byte for byte a new write on an open connection.
-So is [one that is sent again](bugs/032-plain-writes-apply-twice.md). The kernel dates a handshake only to 10 ms, so a connection that is opened, written, closed and
-overtaken within that, while its server is too busy to accept it and the network holds the write, passes for the later.
-`DatedSocketTest.AHandshakeIsNotDatedAfterItsClose` is its expected failure. Dating each handshake a tick early, which was 4 ms, was built and taken out again. In one run on one server,
-9 of 10 chains with no pause then ended on an older value, against 0 of 10, and a write that closed at once was refused just after an acknowledged one.
-
-Writes that each close at once and race through two servers can end on the older value, with the newer refused (`ClosedConnection.SoDoThoseThatRaceThroughTwoServers`).
-The servers see the same messages whichever was sent first, so no rule is right for both orders.
+So is [one that is sent again](bugs/032-plain-writes-apply-twice.md).
+[Some writes that each close at once](bugs/racing-writes-end-on-the-older.md) cannot be put in order.

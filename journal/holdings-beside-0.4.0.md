@@ -20,3 +20,6 @@ was ignored and first words had to agree. One of those is another company, since
 
 Layouts that 0.5.0 confirmed for 783 of the ordinary files were then read by today's code. Of those, 741 gave the same complete total, 42 raised a doubt, and none
 gave another complete total.
+
+The comparison was run again after [the later fixes](bugs/excuses-in-later-holdings.md), without options or aliases. It took the 1,431 files that 0.4.0's unit tests value in their
+small market, and today's collections: 2,259 in all, counting a file once for each set of rules. None that 0.4.0 doubted is complete today, and the 63 that both call complete have the same amounts.

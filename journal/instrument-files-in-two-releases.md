@@ -34,4 +34,4 @@ Those that only 0.6.0 refuses were not judged.
 | Wrong: the columns are misread. | 0 | 4 |
 | Wrong: a price was cut before its decimals. That was mended after this run. | 1 | 0 |
 
-`Draft.TakesNoAverageForARecord` and `FilesEnd.NorDoesAHeadingThatReadsLikeAName` are expected failures.
+[Later fixes](bugs/strayed-and-spoilt-cells.md) refuse more of the wrong kinds. The comparison was not run again after them.

@@ -24,3 +24,6 @@ without such evidence. `test_one_gone_and_one_restarted_waits_for_confirmation` 
 
 **Three of four voters, with the fifth server silent too.** A trial of `voters.pml` let them seed if two had run without a break. It found no error in three steps from five voters
 (1.3 million states). The searches with changes of the servers did not end in the time that there was, so the rule was not built.
+
+**A shorter window.** One of three servers whose port is closed now loses its vote after 0.2 s, where it was 3 s. Its member could never vote again, so the wait gained nothing.
+A firewall that rejects packets for that long costs a rejoin. `SilentVoters.OneOfThreeWhosePortIsClosedGoesAtTheNextRollCall` shows it.

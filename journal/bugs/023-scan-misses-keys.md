@@ -20,6 +20,7 @@ A history that was lost had other times. A record that is newer than its tick ge
 **Cost.** Up to 8 bytes for each record of a page that has had a listing, and 4.4 MB for 19 hours of ticks, by calculation.
 
 **What is left.** Some clients hold a cursor in 53 bits, so ticks come round after 48 days. Two histories share times only if all the servers' clocks were ahead in the first.
+A cursor has no bit to spare for either, and to mix a hash into it would make errors possible in ordinary walks. That was not built. `Scanner.NorOneOfALineageWhoseClocksWereAhead` is the expected failure.
 
 **Tests.** `Scanner.BelievesNoCursorOfAnotherLineage`, `TellsApartTwoRecordsThatHeldOneSlotInOneTick`, `MissesNoneWhenAKeyWithTheSameHashTakesTheCursorsSlot` and
 `GoesOnFromAnotherServersCursorOnlyIfItKnowsWhatTheSlotHeld`. `WideHostileFeed` scans across servers under churn.

@@ -10,4 +10,4 @@ quickest server's time for a commit, and says to split it. That is `TRYAGAIN` an
 
 **Cost.** No other version commits while the pieces do, so on such disks terminals can be stale for up to about 4 s.
 
-**Test.** `BatchEffort.ABatchThatASlowLogCannotCommitInTimeIsRefusedAtOnce`.
+**Test.** `BatchEffort.ABatchThatASlowLogCannotCommitInTimeIsRefusedAtOnce`. `LargeBatch.OpensNoGapOnSlowDisks` shows that cost as a strict expected failure.

@@ -22,10 +22,4 @@ a second in place of 20, which is about 22 kbit/s.
 
 **Tests.** `test_no_write_is_acknowledged_once_the_only_relay_has_hung` and `AirForARelay.*`.
 
-## What is open
-
-A relay that feeds a further relay, and a witness, still vouch for later air by what they said of earlier air, for 1 to 5 s. A witness is asked twice a second, so waiting for its word
-would add half a second and the link's delay to every acknowledgement. That was not built.
-
-With several destinations, writes are acknowledged for as long as one works. Demanding all would let any one site stop publishing for every terminal, and would end the use of
-a second relay as a spare. The terminals behind the failed one have no signal, and say that they are stale. `test_no_write_is_acknowledged_while_one_of_two_sites_is_cut_off` is a strict expected failure.
+Further relays, witnesses and several destinations were [mended later](one-destination-vouched-for-all.md), and did need that second watermark.

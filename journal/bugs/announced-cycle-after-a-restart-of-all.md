@@ -13,6 +13,6 @@ such a restart in 0.3.0. A restore and a lone server's start still begin it afre
 each with a restart of all, then kept the promise in all of 397 readings, and caught its forgery.
 
 Terminals now [keep their caches through such a restart](reload-after-a-restart-of-all.md), so the interrupted turn is the one that they
-live through, and the sender is right to announce it.
+live through, and the sender was right to announce it. It [no longer does](announced-cycle-after-an-old-disk.md), since it cannot tell that its disk is current.
 
 **No test of its own,** since it did not show in every run.

@@ -1,4 +1,4 @@
-# The announced cycle is too long in the first turn after a start from an old disk (open)
+# The announced cycle is too long in the first turn after a start from an old disk
 
 **Found by** `python3 -m audit --scenario lone --scale 0.02 --terminals 3 --rate-factor 4 --cache-factor 4`.
 
@@ -10,7 +10,9 @@ which is right after a restart. It cannot know that its disk is old, and that a 
 
 **Effect.** Terminals drop their caches at such a start, and the cycle is right again before any version of the new lineage is two cycles old. So no answer was too old.
 
-**What was weighed.** To forget the waits at every start would shorten the cycle after an ordinary restart, and abort snapshots. No fix was tried, and the audit's check is unchanged.
+**Fix.** A new lineage takes its place in the turn from the bookmarks of an earlier one, but none of their waits.
 
-**Test.** `FirstTurn.AfterAStartFromAnOldDiskIsAnnouncedAtMostAQuarterTooLong` is an expected failure. It copies the disks while updates make the turn long, and starts from them once the
-updates have stopped: 10.5 s is announced against a real 6.6. Under a steady load, the simulation passed the quarter after 5 of 20 copies, and only just.
+**Cost.** After an ordinary restart of all servers too, the cycle starts again from 5 s and takes a turn to grow back. A snapshot that was open through the restart may abort.
+
+**Test.** `FirstTurn.AfterAStartFromAnOldDiskIsAnnouncedAtMostAQuarterTooLong` copies the disks while updates make the turn long, and starts from them once the
+updates have stopped. Without the fix, 10.5 s is announced against a real 6.6.

@@ -12,5 +12,6 @@ All those seats also stay barred for two weeks. That should make every later cut
 **Fix.** Seats that a date gives back count as stranded, as after a restore, so publishing waits until a monitor has heard a turn of them.
 
 **Cost.** The loss has become a stop. It lasts for a turn beside a coming key, which is longer than the 2 minutes that the manual gives for clocks.
+`Seats.ThatAFastClockHasEndedAllHaveTheirTurnWithinTwoMinutesOfItsSetting` is its expected failure.
 
 **Test.** `test_paying_seats_read_a_write_after_the_clock_was_past_their_last_day`.

@@ -8,6 +8,7 @@
 **Cause.** A starting server trains its own first models, in threads that give way to updates. It drops the sender's models until it has those,
 but is ready before then. We read this in the code, and did not profile the overloaded runs.
 
-**State.** Open. Models air every 3.5 s, so adopting them at once would gain little unless processors are short.
+**Fix.** It takes the sender's models as soon as it has heard them all, and drops what its own first training gives. That bounds the wait on an overloaded machine.
+Models air every 3.5 s, so a server that takes over sooner than that must still train its own.
 
-**Test.** `Models.AreAdoptedByAServerThatHasYetToTrainItsOwn` is a strict expected failure.
+**Tests.** `Models.AreAdoptedByAServerThatHasYetToTrainItsOwn`. `Models.AreReadyInAServerThatHasOnlyJustStarted` is a strict expected failure for the rest.

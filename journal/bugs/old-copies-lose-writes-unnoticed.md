@@ -11,7 +11,21 @@ has any, and the status says why. Only a restore, a recovery or a restart of tha
 
 **Cost.** The lost versions may all have been empty, and publishing stops all the same.
 
-**Left.** The write is still gone, and without a witness that ran throughout, nobody is told. The servers then see what they would if the copy were current, as after every power cut,
-so refusing would mean an operator at each start. A witness also misses the loss if the air no longer names the lineage at which the histories parted, and its versions have passed the lost ones.
+**Without a witness.** A second reader pointed out that the servers' own evidence, and a refusal, had not been tried. The servers now wait for an operator in three more cases:
 
-**Tests.** `test_a_witness_that_heard_more_than_the_disks_hold_stops_publishing` and `FollowedLineage.*`.
+- Each voter notes in the log what its disk holds. A disk that holds less is an old copy, and counts as a lost one.
+- A server that cannot write notes the last version that it hears, on the air or in a heartbeat. No shorter log goes on.
+- With two of five empty or silent, and one at least empty, a seed waits if one restarted server's disk could hide a write.
+
+`voters.pml` gained `EMPTY_AND_OLD` first. A rule that counted only empty disks lost a write there, beside a silent server. The final rule passes three steps
+from five voters (806,000 states) and from three (499,000). A search of four steps was stopped unfinished.
+
+**Cost.** Five servers that start with two empty disks need `kestrel replace`. Two old disks of three need a recovery, even if the third is current.
+
+**Left.** Of three servers, one may be off while a copy is taken of a second and the third is later emptied. That looks like a power cut which spoils one disk during a repair.
+The model loses a write there. A refusal was not built, since the feed must heal from one bad disk by itself, and the random crashes of the unit tests demand that.
+Copies of all disks from one moment pass too. Only a witness that ran throughout notices either.
+
+**Tests.** `test_a_witness_that_heard_more_than_the_disks_hold_stops_publishing`, `test_a_copy_beside_an_empty_disk_is_known_by_the_third_servers_log`,
+`test_a_server_that_heard_more_than_the_disks_hold_stops_the_start`, `test_five_with_two_empty_voters_start_on_the_operators_word` and `FollowedLineage.*`.
+`DiskRule.OneRestartedVoterOfTwoIsNotTrustedBesideAnEmptyOne` is the expected failure.

@@ -17,7 +17,11 @@ a round trip on its connection (`Access.NorIsOneThatWaitedOutsideAPausedMachine`
 A model tester found that this dropped an idle connection's next ping however late it came, and so named a live publisher, in 3 of 3 runs. The doubt now lasts only while TCP may
 still be sending again: about as long as the lapse did, and 2 minutes at most (`ButOneThatComesTooLongAfterThePauseToHaveWaitedIs`). Within that time it costs a live publisher one ping.
 
+A ping that had waited out a pause of 27 s still counted in 5 of 8 runs. The broadcaster now passes over any that reached a server's machine over 1 s before it came, wherever it waited
+(`ForwardedPing.IsNoSignOfLifeIfItHasWaitedAtItsServer`).
+
 **What is left.** A write, or a ping that the network held up on its way to a server that stayed in touch, is byte for byte a new one.
+`Access.APingThatTheNetworkHeldUpIsNotOffered` is its expected failure, and `Access.OneThatIsSentJustAfterItsServersPauseIs` that of the ping which a pause costs.
 
 **Cost.** One more system call for each read from a connection.
 

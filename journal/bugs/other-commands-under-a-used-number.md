@@ -21,11 +21,13 @@ and with its receipt into the log and checkpoints. Other commands under a number
 | A spoilt batch under a credential that has yet to commit gets `TRYAGAIN`. | Its rights are not the committed ones, so its refusal says nothing of an earlier try. |
 | `kestrel load` takes `CONFLICT` for an answer when it withdraws a batch. | It does so with an empty batch under the same number. |
 
-**What is left.** Two batches with the same commands cannot be told apart. A number above 1 whose receipt is gone gets `COMMITTED` whatever its commands, and a receipt from an older format answers any.
-A batch with the very bytes of a retry could not be told from one while publishers chose their names. [Runs](../runs.md) ended that.
-`RetryTable.OfFormatThreeTakesAnyCommandsForARepeat` shows the last.
-Under a name that was chosen before runs, a restart's batch 2 that comes first on another connection is still such a batch. Refusing it would refuse every retry under those names.
-`Runs.NorDoesOneWhoseSecondBatchComesFirstOnAnotherConnection` is its expected failure.
+Two cases remained in 0.5.0, and one rule ends both: a batch that cannot be told from a new one is called committed only if the feed has all its values, and otherwise gets `NORUN`.
+
+| Case | Now | Cost | Test |
+|---|---|---|---|
+| A number whose receipt was gone got `COMMITTED` whatever its commands. | The digests of 524,288 such batches are kept, and the rule covers older ones. | Up to 4 MiB in memory and in a checkpoint | `Runs.OtherCommandsAreNeverCalledCommittedHoweverOldTheirNumber` |
+| Under a name that was chosen before [runs](../runs.md), a restart's batch 2 got the old receipt if it came first. | The rule covers every repeat under such a name. | A true retry ends the name too, if any of its values has been replaced or it has over 4,096 commands. | `Runs.NorDoesOneWhoseSecondBatchComesFirstOnAnotherConnection` |
+
 A [0 that reuses a name](052-sequence-from-zero.md) has no digest to differ from, and needed a rule of its own.
 
 **Cost.** Log entries are format 5, the server's state format 4, and the calls between servers and between supervisors version 5. A numbered batch takes 8 more bytes in the log, in a checkpoint and of the receipts' 32 MiB,

@@ -33,7 +33,4 @@ A model tester found six more faults in the fix.
 **Cost.** While any key is marked, each write costs the sequencer a hash and a short search, which was not timed. A marked or retired key takes 8 more bytes. Doubtful keys stay
 until `source purge` names them. After a rebuild, the first roll marks programs' keys, until they clear the mark.
 
-**What is left.** A file that wrongly lacks a key is byte for byte one that delists it. So the key goes after a whole grace with no write, or at once with `grace_days = 0`.
-A user's date that the `create` of 0.5.0 read is stored exactly as a mark is. An export whose last two columns were cut off passes for a provider's file.
-Keys of the first file stay unmarked if a stream that may list is added for just their prefix, and the very next file lacks them all. No load has recorded that prefix by then.
-Time ran out for that (`FirstFile.SoIsOneWhoseStreamWasAddedAfterTheLastLoad`, an expected failure).
+What these fixes left is in [a later record](absence-deleted-what-no-file-restores.md).

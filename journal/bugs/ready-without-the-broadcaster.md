@@ -7,8 +7,8 @@ after 9 s with a closed connection.
 
 **Cause.** `serves_publishers` asks only whether versions are applied.
 
-**Fix.** `/ready` fails once the server has not heard the broadcaster for 4 s.
+**Fix.** `/ready` fails once the server has not heard the broadcaster for 4 s. After 1 s it offers no more batches, so that it can refuse them.
 
-**Left.** A write that is sent there all the same still ends after 9 s with an unknown outcome.
+**Left.** A write of that first second still ends after 9 s with an unknown outcome (`ClosedConnection.AWriteThatNeverReachesTheBroadcasterIsRefused`).
 
 **Test.** `test_a_server_that_cannot_reach_the_broadcaster_is_not_ready`.

@@ -15,7 +15,9 @@ and refused the restore by which an overlooked server gets back in.
 
 **Cost.** Such a feed's servers and sites are changed by `kestrel server`, and no longer by editing `[[servers]]`.
 
-**Left.** A rebuild forgets [which certificates were revoked](removed-server-still-operated.md). A rebuild as a lone server, and a feed that is moved with a backup from
-before its first change, admit every certificate.
+**Revocation.** A rebuild still forgot [which certificates were revoked](removed-server-still-operated.md). Now `authority.issued` lists each certificate that is made,
+and a rebuild revokes them all, with those that the old bundles knew to be revoked.
 
-**Test.** `test_a_rebuild_with_the_first_servers_lets_no_removed_one_back_in`.
+**Left.** It cannot know a certificate that 0.5.0 made, or another copy of the authority.
+
+**Tests.** `test_a_rebuild_with_the_first_servers_lets_no_removed_one_back_in` and `test_a_rebuild_revokes_every_earlier_certificate`.

@@ -15,6 +15,8 @@ backlog keeps itself going.
 
 **Fix.** A batch behind a hole is told of a key that its publisher may not list, so one round finds all of those. The two prices were then 1.5 and 1.8 s old, in one run each on a busy machine.
 
-**Cost.** The broadcaster looks up the keys of such batches. A refusal for a record's length still takes a round of its own.
+It is also told of a record that would be too long, with the texts that it leaves alone. The publisher believes that unless a batch before it changes one of those, clears a field of the key or deletes it.
 
-**Test.** `test_refused_ticks_do_not_hold_up_the_others_one_by_one`.
+**Cost.** The broadcaster looks up the keys of such batches, and reads up to 200,000 of their records' values in a version.
+
+**Test.** `test_refused_ticks_do_not_hold_up_the_others_one_by_one` and `test_nor_do_those_that_are_refused_for_their_records_length`.

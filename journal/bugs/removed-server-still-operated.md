@@ -17,8 +17,11 @@ server has voted with is refused on both gRPC ports, and goes into the revocatio
 has gone. Its question is answered with the list and with who writes, and its own list is ignored. At first a server that was added again under the same name and host
 revived the old certificate, as a model tester found. So each revocation is noted too.
 
-**Left.** A move within one host revokes nothing. A certificate that never voted under 0.6.0 is known by its host alone, and so still opens etcd's port. etcd keeps a connection that was open
-already. A server with an empty disk knows no revocation until it votes. The machine also holds the signing key and the seats' secrets, so it must be wiped.
+**Later gaps.** A certificate is now noted when it is issued, and a move revokes the old one. A revocation closes the member's connections, and a server with an empty disk takes the
+voters' revocations before it joins. A model tester found that `survive` and the way back from a restore forgot them all. So they hold under any list, are kept outside the log's folder, and travel in backups.
 
-**Tests.** `test_a_removed_servers_bundle_runs_no_command`, `test_a_removed_servers_certificate_does_not_open_the_logs_port` and
-`test_a_removed_server_is_told_apart_from_another_on_its_host`. `test_the_certificate_of_a_server_that_never_voted_is_revoked_too` is an expected failure.
+**Left.** A removed certificate can still list the servers, since that is how its server learns of the removal. One that was removed under 0.5.0 is known by its host alone, and so opens etcd's port.
+The machine also holds the signing key and the seats' secrets, so it must be wiped.
+
+**Tests.** `test_a_removed_servers_bundle_runs_no_command`, `test_a_removed_servers_certificate_does_not_open_the_logs_port`, `test_a_removed_server_is_told_apart_from_another_on_its_host`,
+`test_the_certificate_of_a_server_that_never_voted_is_revoked_too` and `test_revocations.py`, where `test_a_former_servers_bundle_does_not_list_the_servers` is an expected failure.

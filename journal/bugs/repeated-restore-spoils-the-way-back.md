@@ -12,6 +12,6 @@ In one run that server's own copy also led to the backup, so taking the advice w
 
 **Fix.** Whatever is later than the last log that the disk has served goes into a folder of its own, `never-served`.
 
-**Left.** A disk that had lost its log cannot tell, and keeps all its checkpoints together.
+A disk that had lost its log could not tell. So a disk also remembers the first permit that it gave up, and sets apart all from that lineage on.
 
-**Test.** `test_a_repeated_restore_leaves_a_way_back_on_every_server`.
+**Tests.** `test_a_repeated_restore_leaves_a_way_back_on_every_server` and `test_a_repeated_restore_leaves_a_way_back_on_a_disk_that_has_lost_its_log`.

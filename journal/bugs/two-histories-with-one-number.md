@@ -8,7 +8,12 @@
 
 **Fix.** A checkpoint has the name too. A server or a recovery passes over one that the log knows by another name. If two logs of one generation have different names, the servers ask which history to keep.
 
-**Left.** Checkpoints of 0.5.0 have no name. A disk that joins servers which already run gives up its history without a question, as does one with an earlier generation.
-Time ran out before a fix was tried. `DiskRule.ADiskOfAnotherStartFromTheSameCopiesDoesNotJoinUnasked` is the expected failure.
+A disk that joined running servers still gave up its history, which was then shown on real servers. So the log now keeps the number, name and last version of its last 200 lineages.
+A disk that has served a version which they lack neither joins nor lets a seed go on.
 
-**Tests.** `Checkpointer.PassesOverAnotherHistoryWithTheSameLineage` and `DiskRule.TwoStartsFromTheSameCopiesAreTwoHistories`.
+**Cost.** A server that has missed a generation reads its log before it joins.
+
+**Left.** The log cannot judge a lineage from before those 200, or from before the last start of 0.5.0. Checkpoints of 0.5.0 have no name.
+
+**Tests.** `Checkpointer.PassesOverAnotherHistoryWithTheSameLineage`, `DiskRule.TwoStartsFromTheSameCopiesAreTwoHistories`,
+`DiskRule.ADiskOfAnotherStartFromTheSameCopiesDoesNotJoinUnasked` and `test_a_disk_of_another_start_from_the_same_copies_does_not_join`.

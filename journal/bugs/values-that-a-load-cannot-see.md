@@ -19,6 +19,9 @@ accrued interest, and yen pairs among rates with more decimals. Each check was n
 
 **Cost.** A true file of these shapes, as on a day when nearly every share falls by its limit, needs `--trust-file`, or rules written by hand, as a list of gilts does. A source of 0.5.0 has no `decimals` until it is drafted again.
 
+The check of factors refuses a crash that a test had guarded, in which every price falls to 0.3 of itself. That test had been loosened to pass, and the case is back as the expected failure
+`Magnitudes.NorACrashInWhichEveryPriceFallsAlike`. Letting round factors pass would end it, but a rate of 0.9 or 1.1 is round too, and a wrong price is worse than a refusal.
+
 **What is left.** Each of these is byte for byte an ordinary file that needs the opposite act.
 
 | The file | Its ordinary twin | Test |

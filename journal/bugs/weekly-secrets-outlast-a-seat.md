@@ -19,10 +19,7 @@ renewal, and that only signed frames cause long hashing.
 packages' secrets, drawn anew at each step, sent waiting seats back a turn, so they are hashed on too. The same tester had a second cut-off bring in a renewal that
 no monitor had heard. Such a cut-off now gets a key of the present week.
 
-**Cost.** A terminal that was off, or whose carrier was down, for a whole renewal waits for its turn: seconds among a few thousand seats, and up to twelve minutes among 300,000.
-With the files that seats already have, only keys that no unentitled number holds can tell it from two seats that pool theirs. That takes about
-87,000 wraps for a channel that half of them buy, and 3 s carry 6,000. For the same reason pooled files last until the renewal has aired,
-which we reckon at 45 minutes for 300,000 scattered seats. Terminals of 0.5.0 cannot step, and are stale after a grant until the next key and their turn.
+**Cost.** Only a short list is renewed, since [a long one's terminals would start late](renewal-strands-sleeping-terminals.md). Terminals of 0.5.0 cannot step, and are stale after a grant until the next key and their turn.
 
 **Tests.** `test_a_seat_with_no_channel_cannot_help_one_that_is_cut_off`, `test_a_new_seat_cannot_read_an_earlier_recording`,
-`Seats.ReadNothingFromBeforeTheirGrant`, `Seats.ThatLackAChannelCannotHelpOneThatHasLostIt` and `Seats.OfALargeListAreRenewedWithNoGapUnderLoss`.
+`Seats.ReadNothingFromBeforeTheirGrant`, `Seats.ThatLackAChannelCannotHelpOneThatHasLostIt` and `Seats.NorCanNumbersWithNoChannelIfTheListIsInRuns`.

@@ -57,7 +57,18 @@ TEST(FirstTurn, AfterAStartFromAnOldDiskIsAnnouncedAtMostAQuarterTooLong) {
   feed.exchange.cycles().check_announcements();
   feed.exchange.restart_all_from(std::move(copy), feed.now + 1s);
   feed.run(25s);
-  expect_failure("was announced", [&] { feed.exchange.cycles().check_announcements(); });
+  feed.exchange.cycles().check_announcements();
+}
+
+TEST(OnePage, IsNeverAnnouncedToTurnFasterThanTheLinkAllows) {
+  // Its bytes alone take 8 s.
+  NoisyFeed feed({.records = 25, .record_bytes = 4000, .bits_per_second = 100'000, .cache_bytes = 8'000'000});
+  feed.run(70s);
+  for (int second = 0; second < 60; ++second) {
+    feed.run(1s);
+    ASSERT_GE(seconds(feed.desk.status(feed.now).cycle), 8) << second;
+  }
+  feed.exchange.cycles().check_announcements();
 }
 
 }  // namespace

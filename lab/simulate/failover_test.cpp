@@ -111,26 +111,25 @@ void expect_steady(Cluster& cluster, Duration longest_wait) {
 TEST(FailoverSimulation, OnlyAWorthwhileVersionComesEarlyWhereTerminalsHaveNoRoomToSpare) {
   broadcast::AirSettings air = kAir;
   air.terminal_cache_bytes = 2'000'000;
-  // Seeds differ in how far into an interval their batches come.
-  const auto shortest_gap = [&](std::size_t weight) {
+  const auto shortest_gap = [&](std::uint64_t seed, std::size_t weight) {
     Duration shortest = 1s;
-    for (std::uint64_t seed = 0; seed < 4; ++seed) {
-      Cluster cluster({}, seed, air);
-      cluster.step = 1ms;
-      const auto next_version = [&] {
-        return cluster.run_until(
-            1s, [&, last = cluster.log.head().version] { return cluster.log.head().version > last; });
-      };
-      cluster.run(4s);
-      next_version();
-      cluster.repeats_in_batch = weight / CommandList{{.key = "A", .fields = {{1, 1}}}}.weight();
-      for (int count = 0; count < 5; ++count) shortest = std::min(shortest, next_version());
-    }
+    Cluster cluster({}, seed, air);
+    cluster.step = 1ms;
+    const auto next_version = [&] {
+      return cluster.run_until(
+          1s, [&, last = cluster.log.head().version] { return cluster.log.head().version > last; });
+    };
+    cluster.run(4s);
+    next_version();
+    cluster.repeats_in_batch = weight / CommandList{{.key = "A", .fields = {{1, 1}}}}.weight();
+    for (int count = 0; count < 5; ++count) shortest = std::min(shortest, next_version());
     return shortest;
   };
-  const Duration usual = shortest_gap(sequencer::kWeightWorthAVersion / 4);
-  EXPECT_GT(usual, 20ms);
-  EXPECT_LT(shortest_gap(sequencer::kWeightWorthAVersion), usual);
+  for (std::uint64_t seed = 0; seed < 4; ++seed) {
+    const Duration usual = shortest_gap(seed, sequencer::kWeightWorthAVersion / 4);
+    EXPECT_GT(usual, 20ms) << seed;
+    EXPECT_LT(shortest_gap(seed, sequencer::kWeightWorthAVersion), usual - 2ms) << seed;
+  }
 }
 
 TEST(FailoverSimulation, ALostBroadcasterIsReplacedWithinASecond) {

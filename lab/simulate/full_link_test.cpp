@@ -1,7 +1,6 @@
 // Publishers that offer more than the link carries, all the time.
 #include <gtest/gtest.h>
 
-#include "expected_failure.h"
 #include "lab/simulate/exchange.h"
 
 namespace kestrel::lab::simulate {
@@ -41,7 +40,7 @@ bool gets_through_a_flood(std::size_t records) {
 TEST(FullLink, TakesASmallBatchFromAConnectionBesideAFlood) { EXPECT_TRUE(gets_through_a_flood(1)); }
 
 TEST(FullLink, TakesALargerBatchInTheEnd) {
-  expect_failure("it starves", [] { EXPECT_TRUE(gets_through_a_flood(25)) << "it starves"; });
+  for (const std::size_t records : {25, 45}) EXPECT_TRUE(gets_through_a_flood(records)) << records;
 }
 
 }  // namespace

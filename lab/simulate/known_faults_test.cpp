@@ -294,7 +294,7 @@ TEST(KnownFault, AReplayThatBeginsPastAwaitedRowsShowsThatTheyWereMissed) {
   std::get<wire::ReportFrame>(whole).rows = {};
   std::get<wire::ReportFrame>(whole).bytes = record;
   receiver.take(whole, {.label = {.epoch = 2}});
-  EXPECT_EQ(receiver.latest_sent(), 1);
+  EXPECT_EQ(receiver.latest_sent(), 2) << "the first was missed, and the second has come whole";
   receiver.take(announced(3), {.label = {.epoch = 2}});
   EXPECT_EQ(receiver.latest_sent(), 2);
   receiver.take(announced(4), {.label = {.epoch = 2}});

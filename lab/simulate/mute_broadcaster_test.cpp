@@ -1,6 +1,7 @@
 // A broadcaster that goes on committing, while none of its reports reaches the air.
 #include <gtest/gtest.h>
 
+#include "expected_failure.h"
 #include "lab/simulate/noisy_feed.h"
 
 namespace kestrel::lab::simulate {
@@ -17,6 +18,16 @@ TEST(MuteBroadcaster, OneWhoseWorkOutlastsEachLeaseHandsOver) {
     ASSERT_NO_THROW(feed.run(20s));
     EXPECT_EQ(feed.exchange.takeovers(), before + 1);
   }
+}
+
+TEST(MuteBroadcaster, KeepsTheAirIfEveryServerIsAsOverloaded) {
+  NoisyFeed feed({.records = 50, .record_bytes = 8, .updates_per_batch = 1, .bits_per_second = 1'000'000});
+  feed.run(10s);
+  const std::uint64_t before = feed.exchange.takeovers();
+  for (Troubles& machine : feed.exchange.cluster().machines) machine.work = 310ms;
+  feed.run(8s);
+  expect_failure("no fault",
+                 [&] { EXPECT_EQ(feed.exchange.takeovers(), before) << "a takeover with no fault"; });
 }
 
 // Between two such versions it sends for a moment, so each lease is renewed only after it has run out.

@@ -17,6 +17,7 @@ struct FeedSizes {
   std::size_t planned_cache_bytes = cache_bytes;
   Duration monitor_delay{};
   bool may_probe = true;
+  std::size_t channels = 1;  ///< Each has as many records.
 };
 
 /// Records that cannot be compressed, and an audited terminal.
@@ -54,6 +55,7 @@ class NoisyFeed {
   }
 
   FeedSizes sizes;
+  std::size_t once = 0;  ///< The next batch rewrites so many of the first records.
   std::function<bool()> loses = [] { return false; };  ///< Asked for each packet.
   Dice dice{1, 0};
   Time now{};
@@ -62,13 +64,24 @@ class NoisyFeed {
       {.rate_bits_per_second = sizes.bits_per_second, .terminal_cache_bytes = sizes.planned_cache_bytes},
       {.version = 1,
        .fields = {{.name = "key"}, {.name = "note", .type = FieldType::kBytes}},
-       .groups = {{kKeyField}, {1}}},
+       .groups = {{kKeyField}, {1}},
+       .channels = channels()},
       rows(),
       [this](const Chronicle&) { return next_batch(); },
       {.monitor_delay = sizes.monitor_delay, .may_probe = sizes.may_probe}};
   SimulatedTerminal desk{dice.fork(), exchange.truth(), desk_settings(sizes.cache_bytes, {}), {}, {}};
 
  private:
+  [[nodiscard]] ChannelTable channels() const {
+    if (sizes.channels == 1) return {};
+    std::vector<std::string> names{"rest"};
+    std::vector<KeyRoute> cuts;
+    for (std::size_t channel = 1; channel < sizes.channels; ++channel) {
+      names.push_back(fmt::format("channel{}", channel));
+      cuts.push_back({key_of(channel * sizes.records / sizes.channels), static_cast<ChannelIndex>(channel)});
+    }
+    return {names, cuts};
+  }
   std::vector<Row> rows() {
     std::vector<Row> all;
     for (std::size_t number = 0; number < sizes.records; ++number) all.push_back({key_of(number), noise()});
@@ -76,6 +89,7 @@ class NoisyFeed {
   }
   Batch next_batch() {
     Batch batch;
+    for (; once > 0; --once) batch.commands.push_back({.key = key_of(once), .fields = {{1, noise()}}});
     while (batch.commands.size() < sizes.updates_per_batch)
       batch.commands.push_back({.key = key_of(dice.below(sizes.records)), .fields = {{1, noise()}}});
     return batch;

@@ -55,17 +55,23 @@ class PublishersModel {
     const WriteScope rights{row->second.rights.key_prefixes};
     require(rights.has_key(batch.commands.front().key), "a write has committed beyond its rights");
     heard_[row->first] = now;
+    if (rights.has_key("A")) could_write_record_.insert(row->first);
     if (batch.reopens) reopens_[row->first] = *batch.reopens;
     ++tally["writes"];
   }
 
   std::vector<std::string> silent_at(FeedTime now) {
     std::set<std::string> names;
+    const bool record_is_abandoned = std::ranges::none_of(table.rows, [](const auto& row) {
+      return !row.second.removed() && row.second.rights.key_prefixes.empty();
+    });
     for (const auto& [id, publisher] : table.rows) {
       const bool overdue =
           now - std::max(heard_.at(id), reopens_[id]) > publisher.silence_deadline.value_or(30s);
       if (overdue && !publisher.occasional) ++tally["overdue"];
-      if (publisher.removed() || (overdue && !publisher.occasional)) names.insert(publisher.name);
+      const bool has_left_it = record_is_abandoned && could_write_record_.contains(id);
+      if (publisher.removed() || ((overdue || has_left_it) && !publisher.occasional))
+        names.insert(publisher.name);
     }
     return {names.begin(), names.end()};
   }
@@ -73,6 +79,7 @@ class PublishersModel {
   std::vector<PublisherTable> offers_;
   std::map<std::pair<sequencer::OriginId, sequencer::Ticket>, std::shared_ptr<const Batch>> batches_;
   std::map<PublisherId, FeedTime> heard_;
+  std::set<PublisherId> could_write_record_;  ///< The feed's only one.
   std::map<PublisherId, FeedTime> reopens_;
 };
 

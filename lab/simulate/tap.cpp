@@ -18,7 +18,7 @@ bool Tap::hear(ByteView datagram, Time now, const repair::AirReceiver::OnBlock& 
         note(block, now);
         if (pass_on) pass_on(block);
       },
-      [&](const wire::RowPacket& row, Instant) { any = note(row) || any; });
+      [&](const wire::RowPacket& row, Instant) { any = note(row, now) || any; });
   return any;
 }
 
@@ -94,10 +94,16 @@ void Tap::note(const wire::ReportFrame& report, std::uint8_t sender) {
   }
 }
 
-bool Tap::note(const wire::RowPacket& packet) {
+bool Tap::note(const wire::RowPacket& packet, Time arrival) {
   const auto row = awaited_.find(packet.id);
   if (row == awaited_.end() || row->second.digest != wire::short_digest_of(packet.row)) return false;
-  note_bytes(row->second.report, row->second.place);
+  const wire::ReportFrame& report = row->second.report;
+  const bool is_new = !contains(parts_[report.version][report.section].bytes,
+                                row->second.place.at + row->second.place.size - 1);
+  if (is_new && arrival - last_news_ <= 600ms && beacon_time_ &&
+      report.version > std::max(newest_report_, newest_named_))
+    last_news_ = std::max(last_news_, arrival);
+  note_bytes(report, row->second.place);
   awaited_.erase(row);
   ++report_rows_;
   return true;

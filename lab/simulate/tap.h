@@ -89,7 +89,7 @@ class Tap {
   void note(const wire::Frame& frame, std::uint8_t sender);
   void note(const wire::ReportFrame& report, std::uint8_t sender);
   /// Says whether the packet is an awaited row.
-  bool note(const wire::RowPacket& packet);
+  bool note(const wire::RowPacket& packet, Time arrival);
   void note_bytes(const wire::ReportFrame& report, wire::ReportFrame::Row place);
 
   repair::AirReceiver receiver_;

@@ -14,7 +14,7 @@ import os
 import ssl
 import threading
 import time
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Mapping
 from concurrent.futures import Future
 from dataclasses import dataclass, field
@@ -27,6 +27,7 @@ from urllib.parse import urlsplit
 
 from kestrel._loop import LastingLoop
 from kestrel._resp import ErrorReply, Reply, read_reply, spell
+from kestrel._sockets import reset_at_end
 from kestrel.terminal import DEFAULT_TIMEOUT, Names, Path, _listed
 from kestrel.values import Error, Refused
 
@@ -41,6 +42,8 @@ _PING_LIFETIME = 1.0
 _SHORTEST_PAUSE, _LONGEST_PAUSE = 0.05, 1.0
 _NO_VALUES = {"nan", "inf", "-inf", "NaN", "-NaN", "sNaN", "Infinity", "-Infinity", "NaT"}
 """How numbers and times that are none get spelled. A text field would store these."""
+_KEPT_TEXTS = ", with the present text of "
+"""In the refusal of a record that is too long, the fields that the batch leaves alone follow these words."""
 
 _log = logging.getLogger(__name__)
 
@@ -65,6 +68,8 @@ class _Batch:
     """Once it has one, an empty batch goes under its number, so that no earlier try of it can commit."""
     hex_fields: set[str] = field(default_factory=set)
     """Those given `bytes`. A field of another type would take the hex for its value."""
+    changes: dict[str, list[str]] = field(default_factory=dict)
+    """The fields that it sets, by key. An empty name stands for a delete, or for any that it clears."""
     expires: float = math.inf
     """From then on it is sent without its commands."""
     heard: float = 0
@@ -72,7 +77,16 @@ class _Batch:
     """Its callbacks have run too."""
 
     def refuse(self, reason: str) -> None:
-        self.refusal, self.commands, self.hex_fields = str(reason), [], set()
+        self.refusal, self.commands, self.hex_fields, self.changes = str(reason), [], set(), {}
+
+    def stays_too_long(self, reply: Reply, earlier: Mapping[str, set[str]]) -> bool:
+        """Whether it is refused for a record's length, which no `earlier` change can have shortened."""
+        if not isinstance(reply, ErrorReply) or _KEPT_TEXTS not in reply:
+            return False
+        kept = reply.partition(_KEPT_TEXTS)[2]
+        return not any(
+            not name or f"'{name}'" in kept for key in self.changes for name in earlier.get(key, ())
+        )
 
     async def read_replies(self, reader: asyncio.StreamReader) -> Reply:
         """Waits for as long as they keep coming, since a large batch may be slow to upload."""
@@ -139,7 +153,10 @@ def _batch_of(records: Optional[Records], delete: Names) -> _Batch:
             elif not isinstance(value, str) and words[-1] in _NO_VALUES:
                 refusal = f"field {name!r} of {key!r} is {words[-1]}, which is no value. None clears a field"
         batch.commands.append(spell("HSET", key, *words))
-    batch.commands += [spell("DEL", key) for key in _listed(delete)]
+        batch.changes[key] = [""] if "" in words else words[::2]
+    for key in _listed(delete):
+        batch.commands.append(spell("DEL", key))
+        batch.changes[key] = [""]
     if refusal:
         batch.refuse(refusal)
     return batch
@@ -393,17 +410,16 @@ class Publisher:
         """Sends every unanswered batch, in order, until the connection fails."""
         connecting = asyncio.open_connection(host, port, ssl=self._tls)
         reader, writer = await asyncio.wait_for(connecting, _REPLY_TIMEOUT)
-        try:
+        with reset_at_end(writer):
             await asyncio.wait_for(self._greet(reader, writer), _REPLY_TIMEOUT)
             while True:
                 self._writer, self._sent = writer, self._answered
-                self._transmit()
-                await self._settle_until_refusal(reader, writer)
-                self._writer = None
+                try:
+                    self._transmit()
+                    await self._settle_until_refusal(reader, writer)
+                finally:
+                    self._writer = None
                 await self._pass_over_replies(reader)
-        finally:
-            self._writer = None
-            writer.transport.abort()
 
     async def _settle_until_refusal(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         while True:
@@ -421,10 +437,14 @@ class Publisher:
 
     async def _pass_over_replies(self, reader: asyncio.StreamReader) -> None:
         """The batches behind a refused one follow a hole. Noting the bad ones saves a round for each."""
+        earlier: defaultdict[str, set[str]] = defaultdict(set)
         for number in range(self._answered + 2, self._sent + 1):
             batch = self._unanswered[number]
-            if isinstance(reply := await batch.read_replies(reader), _BadCommand):
-                batch.refuse(reply)
+            reply = await batch.read_replies(reader)
+            if isinstance(reply, _BadCommand) or batch.stays_too_long(reply, earlier):
+                batch.refuse(str(reply))
+            for key, names in batch.changes.items():
+                earlier[key].update(names)
 
     def _last_number(self) -> int:
         return self._answered + len(self._unanswered)

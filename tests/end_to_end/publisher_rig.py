@@ -2,11 +2,12 @@
 
 import json
 import re
+import time
 
 import pytest
 import redis
 
-from harness import kestrel
+from harness import DEADLINE_S, kestrel
 
 TWO_PUBLISHERS = ("--publisher", "kept", "--publisher", "gone")
 
@@ -20,15 +21,26 @@ def client(feed, server, name, secret=None):
 
 
 def admits(feed, server, name, secret=None):
+    def ping():
+        """A server that cannot catch up gives no verdict on a credential that it does not know."""
+        deadline = time.monotonic() + DEADLINE_S
+        while True:
+            try:
+                return client(feed, server, name, secret).ping()
+            except redis.ResponseError as error:
+                if "cannot vouch" not in str(error) or time.monotonic() > deadline:
+                    raise
+                time.sleep(0.1)
+
     try:
-        return client(feed, server, name, secret).ping()
+        return ping()
     except redis.RedisError as error:
         refused = "WRONGPASS|invalid username-password"
         if not re.search(refused, str(error)):
             # A login that comes just before a revocation is cut off, and the next is refused.
             assert re.search("closed by server|reset by peer|Broken pipe", str(error))
             with pytest.raises(redis.RedisError, match=refused):
-                client(feed, server, name, secret).ping()
+                ping()
         return False
 
 

@@ -87,6 +87,22 @@ def test_nor_does_one_that_was_held_up_with_the_end_of_its_handshake(make_feed):
         assert abandoned.recv(100).startswith(b"-REFUSED")
 
 
+def test_nor_does_one_whose_server_was_too_busy_to_accept_its_connection(make_feed):
+    (server,) = make_feed().servers
+    with connect(server) as pooled:
+        for newer in range(1000, 1020):
+            server.process.send_signal(signal.SIGSTOP)
+            time.sleep(0.002)
+            with connect(server) as abandoned:
+                pooled.sendall(b"HSET K0001 volume %d\r\n" % newer)
+                time.sleep(0.001)
+                send_with_close(abandoned, b"HSET K0001 volume 1\r\n")
+                server.process.send_signal(signal.SIGCONT)
+                abandoned.recv(200)
+            if pooled.recv(200) == b":0\r\n":
+                assert wait_until(lambda: server.redis().hget("K0001", "volume")) == str(newer)
+
+
 def test_one_that_waits_behind_reads_does_not_either(make_feed):
     (server,) = make_feed().servers
     with connect(server) as abandoned:

@@ -17,6 +17,7 @@ from harness import DEADLINE_S, SCHEMA, kestrel, wait_until
 from lines import carrying_air, terminal_on
 from rig import programs
 from terminal_daemon import Daemon, next_update
+from test_known_faults import known_fault
 
 NAMED = SCHEMA | {"valuation": SCHEMA["valuation"] | {"name": "name"}}
 
@@ -68,6 +69,17 @@ def with_slow_names(make_feed, *options, rate=1_000_000):
     records = "symbol,last,currency,name\n" + "".join(f"{key},1,USD,{name}\n" for key, name in names.items())
     fields = [field | {"width": 120} if field["name"] == "name" else field for field in NAMED["fields"]]
     return make_feed(*options, schema=NAMED | {"fields": fields}, records=records, rate=rate), names
+
+
+@known_fault("names are checked only if the cache has room for all of them at once")
+def test_names_that_outgrow_the_cache_are_checked(make_feed, tmp_path):
+    feed, names = with_slow_names(make_feed, "--cache-bytes", 1_000_000, rate=8_000_000)
+    held = "Symbol,Name,Qty\n" + "".join(f"{key},N{names[key]},1\n" for key in list(names)[::7])
+    with Daemon(feed, tmp_path / "state") as daemon:
+        status, valuation = daemon.call("/v1/value?timeout_ms=110000", held)
+    assert status == 200, valuation
+    if valuation["review"]["waiting"]:
+        pytest.fail("the file waits for names that are no longer asked for")
 
 
 def test_a_pinned_valuation_waits_for_names(make_feed, tmp_path):

@@ -126,6 +126,8 @@ def test_a_server_that_cannot_reach_the_broadcaster_is_not_ready(make_feed, mach
             return link.getresponse().status == 200
 
     wait_until(lambda: not is_ready() or sender.status()["role"] != "broadcaster", "it to stand back")
+    with contextlib.suppress(redis.ResponseError):  # A write gets a reply, and not a closed connection.
+        cut_off.redis().hset("K0001", "volume", 1)
     for machine in machines.values():
         machine.repair()
     wait_until(is_ready, "it to be ready again")

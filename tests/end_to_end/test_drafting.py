@@ -59,13 +59,14 @@ def test_the_commands_that_a_refusal_names_accept_the_file(feed_of, tmp_path):
 def test_create_declares_a_source_that_was_edited(make_feed, tmp_path):
     schema = json.loads(kestrel("draft", saved(tmp_path, DAY_ONE)).stdout)
     (tmp_path / "schema.json").write_text(json.dumps(schema))
-    file = saved(tmp_path, DAY_ONE.replace("last", "Px (INR)"))
+    file = saved(tmp_path, DAY_ONE.replace("last", "Px (INR)") + "End of file\n")
     draft = kestrel("source", "draft", file, "--name", "nse", "--schema", tmp_path / "schema.json").stdout
     source = tmp_path / "nse.toml"
     source.write_text(draft.replace('"Px (INR)"', '"Px (INR)", field = "last"'))
     feed = make_feed("--source", source, "--grace-days", 0, schema=schema, records=file)
     assert feed.redis().hget("K9", "last") == "9.50"
-    load(feed, saved(tmp_path, DAY_TWO.replace("last", "Px (INR)")), "--replace", "--source", "nse")
+    file = saved(tmp_path, DAY_TWO.replace("last", "Px (INR)") + "End of file\n")
+    load(feed, file, "--replace", "--source", "nse")
     assert not feed.redis().exists("K0")
 
 

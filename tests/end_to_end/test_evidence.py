@@ -20,7 +20,7 @@ from test_links import set_air, terminal_file
 
 CHANNELS = "--channel", "options=K01", "--channel", "futures=K02"
 NEAR, FAR, DESK = "127.0.0.1:9101", "127.0.0.1:9102", "127.0.0.1:9103"
-SITE_GROUP = "239.254.1.1:9104"
+SITE_GROUP, OTHER_GROUP = "239.254.1.1:9104", "239.253.1.1:9106"
 
 
 def write(feed, key="K0001"):
@@ -221,15 +221,73 @@ def test_nothing_is_acknowledged_while_a_witness_ignores_the_air(make_feed, tmp_
         assert refuses(feed, "a witness ignores the air")
 
 
-@known_fault("one working destination vouches for a channel")
-def test_no_write_is_acknowledged_while_one_of_two_sites_is_cut_off(make_feed):
+def test_no_write_is_acknowledged_while_one_of_two_sites_is_cut_off(make_feed, tmp_path):
     feed = make_feed(start=False)
     set_air(feed, f'destinations = ["{NEAR}", "{FAR}"]')
-    with relay(NEAR, "--to", SITE_GROUP, "--interface", "lo"):
-        with relay(FAR, "--to", "239.253.1.1:9106", "--interface", "lo"):
+    with desk_on(SITE_GROUP, feed, tmp_path) as desk, relay(NEAR, "--to", SITE_GROUP, "--interface", "lo"):
+        with relay(FAR, "--to", OTHER_GROUP, "--interface", "lo"):
+            assert arrives(feed.start(), desk)
+        assert refuses(feed, f"cannot send the air to {FAR}")
+        assert refuses(feed, f'add "{FAR}" to the list `optional`')
+        wait_until(lambda: desk.call("/v1/read?key=K0001&timeout_ms=200")[0] == 200, "the other site to read")
+        set_air(feed, f'optional = ["{FAR}"]')
+        feed.servers[0].process.send_signal(signal.SIGHUP)
+        assert arrives(feed, desk)
+
+
+@pytest.mark.parametrize("beside", ["another relay", "the group", "a relay before it"])
+def test_no_write_is_acknowledged_once_any_relay_has_hung(make_feed, beside):
+    feed = make_feed(servers=3, start=False)
+    destinations = {"another relay": [NEAR, FAR], "the group": [FAR], "a relay before it": [NEAR]}[beside]
+    set_air(feed, f"destinations = {destinations}", f"terminals_on_group = {beside == 'the group'}".lower())
+    with relay(NEAR, "--to", SITE_GROUP if FAR in destinations else FAR, "--interface", "lo"):
+        with relay(FAR, "--to", OTHER_GROUP, "--interface", "lo") as far:
             feed.start()
-        if not refuses(feed, f"cannot send the air to {FAR}"):
-            pytest.fail("the terminals behind the dead relay cannot get these writes")
+            for _ in range(2):  # On a busy machine the silence may be noticed first.
+                wait_until(lambda: write(feed), "an acknowledgement")
+                far.send_signal(signal.SIGSTOP)
+                acknowledged = write(feed)
+                far.send_signal(signal.SIGCONT)
+                assert acknowledged is None
+
+
+@pytest.mark.parametrize("port", [9101, 9102])
+def test_a_third_lost_on_the_way_to_any_relay_stops_publishing(make_feed, port):
+    feed = make_feed(start=False)
+    set_air(feed, f'destinations = ["{NEAR}"]')
+    with relay(NEAR, "--to", FAR), relay(FAR, "--to", SITE_GROUP, "--interface", "lo"):
+        feed.start()
+        with dropping(f"udp dport {port} numgen random mod 100 < 35"):
+            wait_until(lambda: refuses(feed, "repeats too little"), "refusals")
+        wait_until(lambda: write(feed), "publishing to resume")
+
+
+def test_no_write_is_acknowledged_once_the_only_witness_is_cut_off(make_feed, tmp_path):
+    feed = make_feed(servers=3, start=False)
+    set_air(feed, f'destinations = ["{DESK}"]')
+    with desk_on(DESK, feed, tmp_path) as desk:
+        add_witness(feed, desk, f'behind = "{DESK}"\n')
+        assert arrives(feed.start(), desk)
+        with dropping("udp dport 9103"):
+            assert write(feed) is None
+        assert arrives(feed, desk)
+
+
+def test_a_witness_of_some_channels_guards_those_of_an_unwatched_site(make_feed, tmp_path):
+    feed = make_feed(*CHANNELS, start=False)
+    set_air(feed, f'destinations = ["{DESK}"]', "terminals_on_group = true")
+    settings = terminal_file(feed, tmp_path, f'address = "{DESK}"\n')
+    settings.write_text('channels = ["options"]\n' + settings.read_text())
+    with Daemon(feed, tmp_path / "desk", settings) as desk:
+        add_witness(feed, desk, f'behind = "{DESK}"\n')
+        feed.servers[0].start()
+        assert refuses(feed, "list it in `unwatched` instead")
+        feed.servers[0].stop()
+        set_air(feed, f'unwatched = ["{DESK}"]')
+        assert arrives(feed.start(), desk, "K0100")
+        wait_until(lambda: write(feed), "an acknowledgement on another channel")
+        with dropping("udp dport 9103"):
+            assert write(feed, "K0100") is None
 
 
 def test_no_write_is_acknowledged_once_the_only_relay_has_hung(make_feed):
@@ -245,7 +303,8 @@ def test_no_write_is_acknowledged_once_the_only_relay_has_hung(make_feed):
             assert acknowledged is None
 
 
-def test_a_relays_restart_does_not_hide_that_the_next_has_hung(make_feed):
+@pytest.mark.parametrize("with_the_server", [False, True])
+def test_a_relays_restart_does_not_hide_that_the_next_has_hung(make_feed, with_the_server):
     feed = make_feed(start=False)
     set_air(feed, f'destinations = ["{NEAR}"]')
     with relay(FAR, "--to", SITE_GROUP, "--interface", "lo") as far, contextlib.ExitStack() as fault:
@@ -254,6 +313,10 @@ def test_a_relays_restart_does_not_hide_that_the_next_has_hung(make_feed):
             far.send_signal(signal.SIGSTOP)
             fault.callback(far.send_signal, signal.SIGCONT)
             assert refuses(feed, "cannot pass the air on")
+        if with_the_server:
+            wait_until(lambda: any(feed.folder.glob("*/data/further-relays")), "the server to note the relay")
+            feed.servers[0].stop()
+            feed.servers[0].start()
         with relay(NEAR, "--to", FAR):
             assert refuses(feed, "a further relay that it feeds has yet to answer")
             for _ in range(20):
@@ -261,3 +324,41 @@ def test_a_relays_restart_does_not_hide_that_the_next_has_hung(make_feed):
                 time.sleep(0.5)
             fault.close()
             wait_until(lambda: write(feed), "an acknowledgement")
+
+
+def test_sighup_names_what_it_cannot_apply(make_feed):
+    feed = make_feed()
+    server = feed.servers[0]
+    cap = 'caps = [{ channel = "opitons", rate_bits_per_s = 1000000 }]'
+    set_air(feed, 'uplink = "silent"', f'destinations = ["{DESK}"]', "terminals_on_group = false", cap)
+    with server.config.open("a") as settings:
+        settings.write(f'[[witnesses]]\nname = "east"\naddress = "{DESK}"\n')
+    server.process.send_signal(signal.SIGHUP)
+    for name in "air.uplink", "air.terminals_on_group", "witnesses":
+        wait_until(lambda: f"{name} has changed, but needs a restart" in server.log.read_text(), name)
+    wait_until(lambda: "opitons" in " ".join(server.status()["problems"]), "the misspelt channel")
+
+
+@known_fault("nothing comes back from there")
+def test_no_write_is_acknowledged_that_is_lost_beyond_the_last_relay(make_feed, tmp_path):
+    feed = make_feed(start=False)
+    set_air(feed, f'destinations = ["{NEAR}"]')
+    with desk_on(DESK, feed, tmp_path) as desk, relay(NEAR, "--to", DESK):
+        assert arrives(feed.start(), desk)
+        with dropping("udp dport 9103"):
+            if any(write(feed) or time.sleep(0.5) for _ in range(60)):
+                pytest.fail("no terminal can get this write")
+
+
+@known_fault("only a relay's answers tell which channels it leaves out")
+def test_a_dead_relay_stops_only_its_own_channel_after_a_restart(make_feed):
+    feed = make_feed(*CHANNELS, start=False)
+    set_air(feed, f'destinations = ["{NEAR}", "{FAR}"]')
+    with relay(NEAR, "--to", SITE_GROUP, "--interface", "lo"):
+        with relay(FAR, "--to", OTHER_GROUP, "--interface", "lo", "--channels", "1"):
+            feed.start()
+        feed.servers[0].stop()
+        feed.servers[0].start()
+        assert refuses(feed, f'add "{FAR}" to the list `optional`', "K0100")
+        if not any(write(feed) or time.sleep(0.5) for _ in range(20)):
+            pytest.fail("a channel that it never carried is refused")

@@ -27,7 +27,7 @@ volumes = itertools.count(1000)
 
 
 class Site:
-    """Three servers, and a terminal behind the relay at EAST. Nothing listens at WEST."""
+    """Three servers, and a terminal behind the relay at EAST. Nothing listens at WEST, which is optional."""
 
     def __init__(self, feed, hosts, relay, daemon):
         self.feed, self.hosts, self.relay, self.daemon = feed, hosts, relay, daemon
@@ -67,7 +67,8 @@ def make_site(make_feed, machines, tmp_path):  # noqa: F811
             stack.callback(ip, f"rule delete {ANSWERS} blackhole")
         addresses = ", ".join(f'"{relay}:7701"' for relay in relays)
         air = f"destinations = [{addresses}]", f"unwatched = [{'' if answers else addresses}]"
-        feed = start_feed(make_feed, machines, *air, *settings, healthy=False)
+        optional = [f"{WEST}:7701"] if WEST in relays else []
+        feed = start_feed(make_feed, machines, *air, f"optional = {optional}", *settings, healthy=False)
         heading = feed.terminal_config.read_text().partition("[[lines]]")[0]
         feed.terminal_config.write_text(heading + '[[lines]]\naddress = "127.0.0.1:7900"\n')
         site = Site(feed, machines, east, stack.enter_context(Daemon(feed, tmp_path / "daemon")))

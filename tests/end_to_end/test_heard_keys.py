@@ -68,6 +68,20 @@ def test_a_restore_refuses_writes_until_every_seat_has_had_its_turn(make_feed, t
         assert arrives(feed, paying)
 
 
+def test_so_does_a_start_with_new_secrets_until_any_keys_are_heard(make_feed, tmp_path):
+    feed = make_feed("--encrypted")
+    listed = write_list(tmp_path, {1: "*"})
+    seats(feed, "apply", listed)
+    feed.kill()
+    rebuilt = make_feed(*TWO_CHANNELS[1:], "--root", feed.folder / "root.key", "--seats", listed, start=False)
+    with dropping(TO_KEYS_GROUP):
+        rebuilt.servers[0].start()
+        within_patience = time.monotonic() + 8
+        while time.monotonic() < within_patience:
+            assert write(rebuilt) is None
+    wait_until(lambda: write(rebuilt))
+
+
 def test_a_rebuild_refuses_writes_until_its_seats_have_keys(make_feed, tmp_path):
     feed = make_feed("--encrypted")
     seats(feed, "apply", write_list(tmp_path, {1: "*"}))

@@ -171,8 +171,26 @@ def test_three_of_five_that_restart_first_go_on_when_the_lost_two_are_replaced(m
     check_goes_on(kept, lineage, 16, new_lineage=True)
 
 
-def test_five_start_with_two_empty_disks(make_feed):
-    feed, _, lineage = lose_two_of_five(make_feed)
+def test_five_with_two_empty_voters_start_on_the_operators_word(make_feed):
+    feed = make_feed(servers=5)
+    first, _, _, *lost = feed.servers
+    publish(first, 16)
+    lineage = first.status()["lineage"]
+    feed.kill()
+    for server in lost:
+        shutil.rmtree(server.data)
+    restart(feed.servers)
+    wait_for_words(first, "stop s4 and s5 and run `kestrel replace s4 s5 --confirm-off`")
+    for server in lost:
+        server.kill()
+    kestrel("replace", "--config", first.config, "s4", "s5", "--confirm-off")
+    check_goes_on(feed.start().servers, lineage, 16, new_lineage=True)
+
+
+def test_five_start_with_two_empty_disks_that_no_longer_voted(make_feed):
+    feed, kept, lineage = lose_two_of_five(make_feed)
+    wait_until(lambda: [each["seat"] for each in members(kept[0])["members"][3:]] == ["none"] * 2, "removals")
+    publish(kept[0], 16)
     feed.kill()
     check_goes_on(feed.start().servers, lineage, 16, new_lineage=True)
 

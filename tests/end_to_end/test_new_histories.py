@@ -21,7 +21,6 @@ from harness import KESTREL, SCHEMA, wait_until
 from rig.programs import kestrel, run, running
 from server_rig import answered
 from terminal_daemon import Daemon
-from test_known_faults import known_fault
 from test_seats import await_reading, install, seats, write_list
 from test_server_changes import add, await_end, change, listed, place
 
@@ -368,7 +367,6 @@ def lists_members(server, caller):
             return b" 200 " in secure.recv(100)
 
 
-@known_fault("only a voter notes its certificate")
 def test_the_certificate_of_a_server_that_never_voted_is_revoked_too(make_feed):
     feed = make_feed("--tls", servers=3)
     unused = place(feed, "add", "s5", "127.0.5.1")
@@ -394,7 +392,7 @@ def test_a_removed_servers_certificate_does_not_open_the_logs_port(make_feed, tm
 def test_a_removed_server_is_told_apart_from_another_on_its_host(make_feed, tmp_path):
     feed = make_feed("--tls", servers=5)
     removed = feed.servers[0]
-    wait_until((removed.data / "log/certificates").exists, "its certificate to be noted")
+    wait_until((removed.data / "certificates").exists, "its certificate to be noted")
     kestrel("server", "remove", removed.name, "--config", removed.config)
     assert "no longer" in kestrel("backup", "--config", removed.config, tmp_path / "b", check=False).stderr
     seen = kestrel("members", "--config", removed.config, check=False).stdout

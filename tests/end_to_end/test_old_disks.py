@@ -2,13 +2,14 @@
 
 import re
 import shutil
+import signal
 
 import pytest
 import redis
 
 from harness import kestrel, wait_until
 from publisher_rig import TWO_PUBLISHERS, admits, publisher
-from server_rig import Publisher, checkpoint_every_second
+from server_rig import Publisher, answered, checkpoint_every_second, members
 from terminal_daemon import Daemon
 
 
@@ -116,7 +117,86 @@ def test_a_witness_that_heard_more_than_the_disks_hold_stops_publishing(make_fee
         feed.redis().hset("K0001", "bid", "2.00")
 
 
-def test_one_current_disk_beside_two_old_ones_keeps_every_write_and_receipt(make_feed, tmp_path):
+def start_and_await(feed, words):
+    for server in feed.servers:
+        server.start()
+    wait_until(lambda: all(words in log_of(server) for server in feed.servers), words)
+
+
+def test_a_copy_beside_an_empty_disk_is_known_by_the_third_servers_log(make_feed, tmp_path):
+    feed = make_feed(servers=3)
+    copied, emptied, behind = feed.servers
+    copied.kill()
+    copy(copied.data, tmp_path / "copy")
+    answered(lambda: behind.redis().hset("K0001", "bid", "2.00") == 0)
+    feed.start()
+    assert behind.redis().hget("K0001", "bid") == "2.00"
+    behind.kill()
+    answered(lambda: copied.redis().hset("K0001", "bid", "3.00") == 0)
+    feed.kill()
+    copy(tmp_path / "copy", copied.data)
+    shutil.rmtree(emptied.data)
+    start_and_await(feed, "s1 and s2 have lost their logs or hold old copies")
+
+
+def test_a_server_that_heard_more_than_the_disks_hold_stops_the_start(make_feed, tmp_path):
+    feed = make_feed(servers=3)
+    copied, emptied, listener = feed.servers
+    note = listener.data / "log" / "aired"
+
+    def noted():
+        return note.read_bytes() if note.exists() else b""
+
+    listener.kill()
+    wait_until(lambda: members(copied)["members"][2]["seat"] == "none", "its removal")
+    # It cannot join while its folder has no place for a new member.
+    obstacles = [listener.data / "log" / f"etcd-{number:08}" for number in range(1, 20)]
+    obstacles = [each for each in obstacles if not each.exists()]
+    for each in obstacles:
+        each.touch()
+    listener.start()
+    copied.signal(signal.SIGSTOP)
+    copy(copied.data, tmp_path / "copy")
+    copied.signal(signal.SIGCONT)
+    answered(lambda: copied.redis().hset("K0001", "bid", "3.00") == 0)
+    for _ in range(3):
+        before = noted()
+        wait_until(lambda: noted() != before, "a note of the air")
+    feed.kill()
+    for each in obstacles:
+        each.unlink()
+    copy(tmp_path / "copy", copied.data)
+    shutil.rmtree(emptied.data)
+    start_and_await(feed, "s3 heard")
+
+
+def test_a_disk_of_another_start_from_the_same_copies_does_not_join(make_feed, tmp_path):
+    feed = make_feed(servers=3)
+    *_, stranger = feed.servers
+    feed.kill()
+    for server in feed.servers:
+        copy(server.data, tmp_path / server.name)
+    feed.start().redis().hset("K0001", "bid", "2.00")
+    assert stranger.redis().hget("K0001", "bid") == "2.00"
+    feed.kill()
+    copy(stranger.data, tmp_path / "first start")
+    for server in feed.servers:
+        copy(tmp_path / server.name, server.data)
+    feed.start()
+    stranger.kill()
+    copy(tmp_path / "first start", stranger.data)
+    stranger.start()
+    wait_until(lambda: "two histories" in log_of(stranger), "the question")
+    feed.kill()
+    for server in feed.servers[:2]:
+        shutil.rmtree(server.data)
+    recover(feed, stranger)
+    assert feed.start().redis().hget("K0001", "bid") == "2.00"
+
+
+def test_one_current_disk_beside_two_old_ones_waits_for_a_recovery_that_keeps_every_write(
+    make_feed, tmp_path
+):
     feed = make_feed(servers=3, start=False)
     checkpoint_every_second(feed)
     *old, current = feed.start().servers
@@ -126,13 +206,19 @@ def test_one_current_disk_beside_two_old_ones_keeps_every_write_and_receipt(make
     writer = Publisher(feed.start().servers)
     writer.advance()
     writer.stop()
+    for server in old:  # A server notes what it holds before it is ready.
+        server.kill()
+        feed.start()
     assert current.redis().exists(writer.key(len(writer.replies)))
     feed.kill()
     for server in old:
         copy(tmp_path / server.name, server.data)
-    feed.start()
-    for server in feed.servers:
-        writer.check(server)
+    start_and_await(feed, f"run `kestrel recover` on {current.name}")
+    current.kill()
+    recover(feed, current)
+    for server in feed.start().servers:
+        for sequence in range(1, len(writer.replies) + 1):
+            assert server.redis().hget(writer.key(sequence), "volume") == str(sequence)
 
 
 def test_old_logs_do_not_go_on_while_a_checkpoint_holds_later_writes(make_feed, tmp_path):
@@ -276,3 +362,19 @@ def test_a_recovery_names_the_best_of_two_better_logs(make_feed):
         server.start()
     wait_until(lambda: all("to answer" in log_of(each) for each in (better, best)), "their disks")
     assert "s3 holds a better log" in kestrel("recover", worst.config, check=False).stderr
+
+
+def test_a_recovery_that_reached_only_one_other_server_can_be_run_again(make_feed, tmp_path):
+    feed = make_feed(servers=3)
+    survivor, reached, missed = feed.servers
+    feed.redis().hset("K0001", "bid", "2.00")
+    assert survivor.redis().hget("K0001", "bid") == "2.00"
+    feed.kill()
+    # This leaves on one disk what the order would have.
+    copy(survivor.data, reached.data)
+    kestrel(
+        "recover", reached.config, "--accept-loss-after", offered_version(reached), "--confirm-off", "s1,s3"
+    )
+    shutil.rmtree(missed.data)
+    recover(feed, survivor)
+    assert feed.start().redis().hget("K0001", "bid") == "2.00"

@@ -31,9 +31,9 @@ def started(*command, **options):
             process.kill()
 
 
-def python(source, *arguments):
+def python(source, *arguments, **options):
     environment = {**os.environ, "PYTHONPATH": str(BUILD / "python")}
-    return started(sys.executable, "-u", "-c", source, *arguments, env=environment)
+    return started(sys.executable, "-u", "-c", source, *arguments, env=environment, **options)
 
 
 def fail_unless_it_ends(process):
@@ -74,6 +74,47 @@ def test_refused_ticks_do_not_hold_up_the_others_one_by_one(make_feed):
         publisher.close()
     if len({good.result().version for good in sent[1::2]}) == 40:
         pytest.fail("no two good batches shared a version")
+
+
+def test_nor_do_those_that_are_refused_for_their_records_length(make_feed):
+    publisher = kestrel.Publisher([address(make_feed())])
+    text = "x" * 9000
+    publisher.publish({"K0001": {"name": text}})
+    sent = [publisher.send({"K0001": fields}) for fields in [{"currency": text}, {"bid": 1}] * 40]
+    sent += [publisher.send({"K0001": fields}) for fields in [{"name": "short"}, {"currency": text}]]
+    with pytest.raises(kestrel.Refused):
+        publisher.close()
+    assert all(bad.exception() for bad in sent[:80:2])
+    assert len({good.result().version for good in sent[1:80:2]}) < 40
+    assert sent[-1].result(), "the batch before it made room"
+
+
+STOPPED_PUBLISHER = """
+import kestrel, os, sys
+publisher = kestrel.Publisher(sys.argv[1:], timeout=0)
+if os.fork() == 0:
+    sys.stdin.read()
+    os._exit(0)
+try:
+    publisher.publish({"K": {"name": "x" * 1_000_000}})
+except kestrel.PublisherStopped:
+    print("stopped", flush=True)
+"""
+
+
+def test_a_publisher_that_has_stopped_sends_no_more_of_its_backlog_though_it_has_forked():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+        listener.settimeout(DEADLINE_S)
+        with python(
+            STOPPED_PUBLISHER, f"127.0.0.1:{listener.getsockname()[1]}", stdin=subprocess.PIPE
+        ) as program:
+            with listener.accept()[0] as link:
+                link.settimeout(DEADLINE_S)
+                link.sendall(b"+run\r\n")
+                assert program.stdout.readline() == "stopped\n"
+                with pytest.raises(ConnectionResetError):
+                    link.makefile("rb").read(30_000)
 
 
 EXITING_CALLBACK = """

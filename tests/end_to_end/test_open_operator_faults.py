@@ -214,7 +214,7 @@ def test_a_rebuild_with_the_first_servers_lets_no_removed_one_back_in(make_feed,
     command(server, "server", "add", "s4", "--host", "127.0.0.4", "--out", tmp_path / "s4")
     command(server, "server", "remove", "s4")
     backup = ["backup", tmp_path / "backup", "--config", tmp_path / "s4/server.toml"]
-    assert "no longer among" in kestrel(*backup, check=False).stderr
+    assert "no longer" in kestrel(*backup, check=False).stderr
     first.kill()
     (tmp_path / "feed.toml").write_text(server.config.read_text().partition("same on every server.")[2])
     make_feed("--root", first.folder / "root.key", "--config", tmp_path / "feed.toml")
@@ -304,19 +304,41 @@ def test_the_slower_of_two_reunions_discards_no_write(make_feed, tmp_path):
         pytest.fail("the acknowledged write is gone")
 
 
+@contextlib.contextmanager
+def held_at_its_first_sync(trace, *words):
+    """The command goes on to its end after the block."""
+    held = ["strace", "-o", trace, "-e", "inject=fsync,fdatasync:signal=STOP:when=1"]
+    no_leak_check = ["-E", f"ASAN_OPTIONS={os.environ['ASAN_OPTIONS']}:detect_leaks=0"]
+    with running(*held, *no_leak_check, KESTREL, *words) as process:
+        wait_until(
+            lambda: trace.exists() and "stopped by SIGSTOP" in trace.read_text(), "the credential's sync"
+        )
+        yield process
+        wait_until(lambda: process.poll() is not None or os.killpg(process.pid, signal.SIGCONT), "its end")
+
+
 def test_a_change_that_began_before_a_restore_revives_nobody_whom_it_removed(make_feed, tmp_path):
     feed = make_feed("--publisher", "leaked,quotes")
     server, trace = feed.servers[0], tmp_path / "trace"
     command(server, "backup", tmp_path / "backup")
-    held = ["strace", "-o", trace, "-e", "inject=fsync,fdatasync:signal=STOP:when=1"]
-    no_leak_check = ["-E", f"ASAN_OPTIONS={os.environ['ASAN_OPTIONS']}:detect_leaks=0"]
-    with running(
-        *held, *no_leak_check, KESTREL, "publisher", "add", "new", "--config", server.config
-    ) as adding:
-        wait_until(
-            lambda: trace.exists() and "stopped by SIGSTOP" in trace.read_text(), "the credential's sync"
-        )
+    with held_at_its_first_sync(trace, "publisher", "add", "new", "--config", server.config):
         command(server, "restore", tmp_path / "backup", "--publishers", "quotes")
-        wait_until(lambda: adding.poll() is not None or os.killpg(adding.pid, signal.SIGCONT), "its end")
     if "leaked: removed" not in command(server, "publisher", "list").stdout:
         pytest.fail("the publisher that the restore removed is back")
+
+
+def test_a_rebuild_takes_a_lineage_above_the_one_that_its_bundles_know(make_feed, tmp_path):
+    first = make_feed()
+    command(first.servers[0], "backup", tmp_path / "backup")
+    command(first.servers[0], "restore", tmp_path / "backup", "--above-lineage", 2**52)
+    first.kill()
+    assert make_feed("--root", first.folder / "root.key").broadcaster().status()["lineage"] > 2**52
+
+
+def test_a_change_that_a_restore_has_overtaken_is_not_confirmed(make_feed, tmp_path):
+    feed = make_feed("--publisher", "quotes")
+    server, trace = feed.servers[0], tmp_path / "trace"
+    command(server, "backup", tmp_path / "backup")
+    with held_at_its_first_sync(trace, "publisher", "add", "new", "--config", server.config) as adding:
+        command(server, "restore", tmp_path / "backup", "--publishers", "quotes")
+    assert adding.returncode == 1

@@ -10,7 +10,6 @@ import kestrel as library
 import pytest
 
 from harness import DEADLINE_S, SCHEMA, kestrel, wait_until
-from test_known_faults import known_fault
 
 
 def terminal_with(feed, folder, settings):
@@ -47,7 +46,6 @@ def test_a_new_terminal_reads_a_small_channel_of_a_feed_with_words_in_a_few_cycl
                 pytest.fail(f"the {name} terminal had no price after five cycles: {error}")
 
 
-@known_fault("a page that is solved from the live code leaves out the records that have spilled")
 def test_a_kept_record_that_the_live_code_cannot_pack_is_answered_at_once(make_feed, tmp_path):
     dice, longer = random.Random(1), range(7, 300_000, 30_000)
     records = "symbol,price,terms\n" + "".join(

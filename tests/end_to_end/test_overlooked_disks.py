@@ -364,3 +364,23 @@ def test_a_recovery_does_not_pass_over_a_survivor_that_kept_running(make_feed):
     survivor.stop()
     recover(feed, survivor)
     assert feed.start().redis().hget("K0001", "volume") == "19"
+
+
+def test_a_repeated_restore_leaves_a_way_back_on_a_disk_that_has_lost_its_log(make_feed, tmp_path):
+    feed = make_feed()
+    server = feed.servers[0]
+    kestrel("backup", "--config", server.config, tmp_path / "old")
+    feed.redis().hset("K0001", "bid", "2.00")
+    kestrel("backup", "--config", server.config, tmp_path / "checkpointed")
+    feed.kill()
+    shutil.rmtree(server.data / "log")
+    for _ in range(3):
+        kestrel("restore", "--config", server.config, tmp_path / "old")
+    assert feed.start().redis().hget("K0001", "bid") == "1.00"
+    feed.kill()
+    for part in ("log", "checkpoints"):
+        shutil.rmtree(server.data / part)
+    (min(server.data.glob("discarded/*")) / "checkpoints").rename(server.data / "checkpoints")
+    version = kestrel("recover", server.config, check=False).stdout.split()[-1]
+    kestrel("recover", server.config, "--accept-loss-after", version)
+    assert feed.start().redis().hget("K0001", "bid") == "2.00"

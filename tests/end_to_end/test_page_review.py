@@ -283,7 +283,7 @@ def test_the_total_stays_in_view_in_a_low_window(page):
         page.open(
             "Symbol,Qty,Code\n" + "".join(f"AAPL,1,{code}\n" for code in "ABCDEFGHIJKLMNOP"), "Check how"
         )
-        assert page.run("scrollTo(0, 10000); return scrollY") > 100
+        wait_until(lambda: page.run("scrollTo(0, 10000); return scrollY") > 100, "a page that scrolls")
         assert page.run(
             "const t = document.querySelector('#totals p'), {x, y} = t.getBoundingClientRect();"
             "return t.contains(document.elementFromPoint(x + 5, y + 5))"

@@ -89,9 +89,13 @@ def test_a_rebuilt_feed_names_a_dead_stream_for_all_that_it_wrote(make_feed, tmp
     publisher(feed, "set", "kept", "--key-prefixes", "K0002")
     with rebuilt_from(feed, tmp_path) as rebuilt:
         load_as_kept(rebuilt, feed.folder, tmp_path)
-        assert [silent_on_air(rebuilt, key) for key in ("K0001", "OTHER")] == [["kept"], []]
+        assert [silent_on_air(rebuilt, key) for key in ("K0001", "K0002", "OTHER")] == [
+            ["kept"],
+            ["kept"],
+            [],
+        ]
         client(feed, rebuilt.servers[0], "kept").hset("K0002", "bid", "3.00")
-        assert silent_on_air(rebuilt) == []
+        assert [silent_on_air(rebuilt, key) for key in ("K0001", "K0002")] == [["kept"], []]
 
 
 def test_a_backup_from_before_a_rebuild_has_the_same_publishers(make_feed, tmp_path):

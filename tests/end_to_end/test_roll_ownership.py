@@ -15,7 +15,7 @@ PRINTED = SCHEMA | {
 
 
 def roll(feed, tmp_path, *options):
-    (tmp_path / "day.csv").write_text("symbol,note\nEQ:A,x\n")
+    (tmp_path / "day.csv").write_text("symbol,note\nEQ:A,x\nEnd of file\n")
     reach = ["--config", feed.servers[0].config, *options]
     draft = kestrel("source", "draft", tmp_path / "day.csv", "--name", "main", "--grace-days", 0, *reach)
     (tmp_path / "main.toml").write_text(draft.stdout)
@@ -49,8 +49,12 @@ def test_the_keys_of_an_export_stay_and_a_deleted_one_needs_room_for_its_mark(ma
 
 @pytest.mark.parametrize(
     "export",
-    ["symbol,note,dropped_on\nEQ:A,x,\nEQ:B,x,\n", "key,note,present\nEQ:A,x,1\nEQ:B,x,1\n"],
-    ids=["all fields", "some"],
+    [
+        "symbol,note,dropped_on\nEQ:A,x,\nEQ:B,x,\n",
+        "key,note,present\nEQ:A,x,1\nEQ:B,x,1\n",
+        "symbol,note\nEQ:A,x\nEQ:B,x\n",
+    ],
+    ids=["all fields", "some", "cut down"],
 )
 def test_a_key_that_is_delisted_just_after_an_export_is_marked(make_feed, tmp_path, export):
     feed = make_feed(schema=PRINTED, records=export)

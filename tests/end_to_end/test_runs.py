@@ -155,18 +155,24 @@ def test_an_upgraded_feeds_names_go_on_upwards_and_never_start_again(upgraded):
         credential = (upgraded.folder / f"{name}.credential").read_text().strip()
         return upgraded.redis(username=name, password=credential)
 
+    def put(publisher, key, volume):
+        run = open_run(client(publisher))
+        answered(lambda: send_batch(client(publisher), run, 1, key, volume))
+
     def check():
         for publisher, name, number, receipt in receipts:
             batch = (client(publisher), name, number, f"{name}{number}", 1)
             if number > 1:
+                put(publisher, f"{name}{number}", 1)  # Otherwise the repeat might be a restart.
                 assert answered(lambda: send_batch(*batch)) == receipt
+                put(publisher, f"{name}{number}", 500)
                 assert_conflicts(*batch[:-1], 2)
         assert pipeline_of(client("news"), "zero", 3, "zero", 1) == ["NORUN"] * 3
         check_nothing_applied()
 
     def check_starting_again():
         """Each batch has a connection of its own."""
-        for publisher, name, number, _ in receipts:
+        for publisher, name, number, _ in reversed(receipts):
             with pytest.raises(redis.ResponseError, match="^NORUN .* send KESTREL.OPEN"):
                 answered(lambda: send_batch(client(publisher), name, number, f"{name}{number}", 1))
         check_nothing_applied()

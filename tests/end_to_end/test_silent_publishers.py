@@ -10,6 +10,7 @@ import redis
 from harness import kestrel as command, wait_until
 from publisher_rig import client as log_in, publisher, silent_on_air
 from server_rig import answered, open_run, send_batch, standbys
+from terminal_daemon import Daemon
 from test_rolls import declare
 
 RIGHTS = {
@@ -136,16 +137,36 @@ def test_a_closed_session_raises_no_alarm_until_it_should_have_reopened(make_fee
         clients[1].execute_command("KESTREL.SESSION", "CLOSED", "2200-01-01T09:00:00Z")
 
 
-def test_by_default_a_dead_publisher_is_named_but_not_one_that_only_loads(make_feed, tmp_path):
-    feed = make_feed("--publisher", "files,quotes")
+def test_by_default_a_dead_publisher_is_named_though_it_has_only_loaded(make_feed, tmp_path):
+    feed = make_feed("--publisher", "files,nightly,quotes")
     (server,) = feed.servers
+    command("publisher", "set", "nightly", "--occasional", "--config", server.config)
     (tmp_path / "prices.csv").write_text("symbol,volume\nK0001,7\n")
-    command("load", tmp_path / "prices.csv", "--config", server.config, "--publisher", "files")
+    for name in ("files", "nightly"):
+        command("load", tmp_path / "prices.csv", "--config", server.config, "--publisher", name)
     written = time.time()
     log_in(feed, server, "quotes").hset("K0001", "bid", 1)
     time.sleep(25)
-    assert wait_until(lambda: server.status()["silent_publishers"], "a name") == ["quotes"]
+    wait_until(lambda: "quotes" in server.status()["silent_publishers"], "its name")
     assert time.time() > written + 29
+    assert server.status()["silent_publishers"] == ["files", "quotes"]
+
+
+def test_a_live_publisher_is_named_for_values_that_nobody_may_write_any_more(make_feed, tmp_path):
+    feed = make_feed("--publisher", "quotes")
+    (server,) = feed.servers
+    change = "publisher", "set", "quotes", "--config", server.config, "--silence-deadline-ms", 3_600_000
+    log_in(feed, server, "quotes").hset("K0501", "bid", 1)
+    command(*change, "--key-prefixes", "K00")
+    with Daemon(feed, tmp_path / "state") as daemon:
+
+        def named_for(key):
+            return daemon.call(f"/v1/read?key={key}")[1].get("silent_publishers")
+
+        wait_until(lambda: named_for("K0501") == ["quotes"])
+        assert not named_for("K0001")
+        command(*change, "--all-keys")
+        wait_until(lambda: not server.status()["silent_publishers"])
 
 
 def test_refused_writes_that_take_the_servers_in_turn_are_no_sign_of_life(make_feed):

@@ -140,3 +140,32 @@ def test_a_reunion_does_not_pass_over_the_loss_of_the_survivors_log(two_sites):
     for database in (survivor.data / "log").glob("**/snap/db"):
         database.unlink()
     assert "no sound log" in kestrel("reunite", survivor.config, check=False).stderr
+
+
+def test_a_feed_that_was_once_restored_is_not_reunited_without_a_survival(two_sites, tmp_path):
+    feed, lost, (stale,) = two_sites("AAB")
+    for verb in ("backup", "restore"):
+        kestrel(verb, "--config", stale.config, tmp_path / "backup")
+    feed.wait_until_healthy()
+    stale.kill()
+    kill(lost)
+    for server in lost:
+        shutil.rmtree(server.data)
+    start(feed.servers)
+    wait_until(lambda: "lost their logs" in str(members(stale)), "the double loss")
+    assert "where `kestrel survive` was run" in kestrel("reunite", stale.config, check=False).stderr
+
+
+def test_a_reunion_beside_a_survivors_empty_disk_asks_who_may_publish(two_sites):
+    feed, lost, (emptied, kept) = two_sites("AAABB", *TWO_PUBLISHERS)
+    kill(lost)
+    survive(kept, lost, "--publishers", "kept,gone")
+    feed.kill()
+    for server in (*lost, emptied):
+        shutil.rmtree(server.data)
+    start(feed.servers)
+    wait_until(lambda: "lost their logs" in members(kept)["members"][-1]["state"], "its disk")
+    refused = kestrel("reunite", kept.config, check=False)
+    assert "s4 has no sound log" in refused.stdout and "--publishers" in refused.stderr
+    assert "need new ones: gone" in kestrel("reunite", kept.config, "--publishers", "kept").stdout
+    feed.wait_until_healthy()

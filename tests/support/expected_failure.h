@@ -12,7 +12,7 @@
 namespace kestrel {
 
 // Passes only while `body` fails an assertion, or throws, with a message that holds `symptom`.
-// So the test fails once the fault is mended, and also if the body fails only in some other way.
+// So the test fails once the fault is mended, and also if the body fails in any other way.
 inline void expect_failure(std::string_view symptom, const std::function<void()>& body) {
   testing::TestPartResultArray results;
   {
@@ -24,16 +24,14 @@ inline void expect_failure(std::string_view symptom, const std::function<void()>
       ADD_FAILURE() << error.what();
     }
   }
-  std::string failures;
+  bool has_failed = false;
   for (int index = 0; index < results.size(); ++index) {
     const testing::TestPartResult& result = results.GetTestPartResult(index);
-    if (result.failed()) failures += std::string(result.message()) + "\n";
+    has_failed = has_failed || result.failed();
+    if (result.failed() && std::string_view(result.message()).find(symptom) == std::string_view::npos)
+      ADD_FAILURE() << "Expected a failure with \"" << symptom << "\", but got:\n" << result.message();
   }
-  if (failures.empty()) {
-    ADD_FAILURE() << "The expected failure is gone. Make this a plain test.";
-  } else if (failures.find(symptom) == std::string::npos) {
-    ADD_FAILURE() << "Expected a failure with \"" << symptom << "\", but got:\n" << failures;
-  }
+  if (!has_failed) ADD_FAILURE() << "The expected failure is gone. Make this a plain test.";
 }
 
 }  // namespace kestrel

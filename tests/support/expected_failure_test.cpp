@@ -21,5 +21,13 @@ TEST(ExpectedFailure, FailsIfTheBodyFailsInAnotherWay) {
                                          "too early");
 }
 
+TEST(ExpectedFailure, FailsIfTheBodyAlsoFailsInAnotherWay) {
+  const auto fail_twice = [] {
+    ADD_FAILURE() << "too late";
+    ADD_FAILURE() << "wrong";
+  };
+  EXPECT_NONFATAL_FAILURE_ON_ALL_THREADS(expect_failure("too late", fail_twice), "wrong");
+}
+
 }  // namespace
 }  // namespace kestrel

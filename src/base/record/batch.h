@@ -32,6 +32,16 @@ inline std::string too_large(const std::string& reason) {
   return std::string(kTooLargeCode) + " " + reason + ": split it";
 }
 
+/// Of a connection that has had no reply to a write, and so may be one that writes and closes at once. The
+/// times are by the local clock of its server.
+struct Opening {
+  Instant accepted;     ///< A server accepts connections in the order of their handshakes.
+  Instant likely_open;  ///< It was probably open until then, though a handshake is dated only to a tick.
+  FeedTime wall;        ///< The server's wall clock at `accepted`.
+
+  [[nodiscard]] FeedTime wall_at(Instant time) const { return wall + (time - accepted); }
+};
+
 /// Commands that commit together or not at all.
 struct Batch {
   std::string publisher;  ///< The authenticated name. Empty on a feed without credentials.
@@ -51,6 +61,7 @@ struct Batch {
   Instant received;       ///< When it reached that machine, so it was sent no later.
   Instant open_until;     ///< Its publisher had certainly not closed its connection by then.
   Duration round_trip{};  ///< Between its publisher's machine and that one.
+  std::optional<Opening> opening;
 
   // What the server that took the batch relied on. Its view may be old, so the broadcaster checks each.
   std::uint64_t credential = 0;  ///< The fingerprint of the publisher's. Zero on a feed without credentials.

@@ -29,6 +29,15 @@ struct HeardLineages {
   bool operator==(const HeardLineages&) const = default;
 };
 
+/// A version that is known to have been committed, so that every later log of its origin must have it.
+struct Landmark {
+  LineageRank rank;
+  Version version = 0;
+  LineageName name = 0;
+
+  auto operator<=>(const Landmark&) const = default;
+};
+
 /// An earlier lineage, whose versions up to `last` are those of the present one too.
 struct Ancestor {
   Lineage lineage = 0;

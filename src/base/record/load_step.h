@@ -57,7 +57,7 @@ struct SourceClaim {
     kUpdatesOnly,  ///< It names no source. The batch's writes pass over keys that are not listed.
     kDoubt,        ///< As kDrop, also for an export's keys, but no later absence deletes them.
     kRelease,      ///< The unmarked keys are another publisher's, so rolls that lack them pass them over.
-    kShare,        ///< As kList, for keys that show that its files use a prefix of another publisher.
+    kShare,        ///< A load of the source has had these keys, if it still lists them.
     kImport,       ///< Those that no source lists lose any mark, and become keys of an export.
   };
   Kind kind = Kind::kList;

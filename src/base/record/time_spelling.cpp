@@ -20,6 +20,10 @@ constexpr std::size_t kFractionDigits = 9;
 constexpr std::size_t kDateSize = 10;
 constexpr std::int64_t kNanosecondsPerSecond = 1'000'000'000;
 
+struct UnknownCentury : InputError {
+  using InputError::InputError;
+};
+
 std::optional<std::int64_t> read_count(std::string_view text, std::size_t unit) {
   if (text.empty() || std::ranges::any_of(text, [](char it) { return it < '-' || it > '9'; }))
     return std::nullopt;
@@ -188,7 +192,10 @@ std::string utc_offset_of(const Schema& schema) {
 
 TimeSpelling::TimeSpelling(std::vector<std::string> formats, const std::string& utc_offset)
     : formats_(std::move(formats)) {
-  for (std::string& format : formats_) format = plain_format(format);
+  for (std::string& format : formats_) {
+    late_centuries_.push_back(has_any(format, {"%19y"}) ? 1900 : has_any(format, {"%20y"}) ? 2000 : 0);
+    format = plain_format(format);
+  }
   std::ranges::for_each(formats_, check_format);
   std::tm parts{};
   const char* end = strptime(utc_offset.c_str(), "%z", &parts);
@@ -203,7 +210,8 @@ std::optional<std::int64_t> TimeSpelling::read(std::string_view cell) const {
   for (const std::string& format : formats_) {
     const auto* unit = std::ranges::find(kUnits, format);
     const std::optional<std::int64_t> reading =
-        unit == kUnits.end() ? read_as(format, std::string(cell))
+        unit == kUnits.end() ? read_as(format, std::string(cell),
+                                       late_centuries_[static_cast<std::size_t>(&format - formats_.data())])
                              : read_count(cell, static_cast<std::size_t>(unit - kUnits.begin()));
     if (found && reading && found != reading) {
       throw InputError(in_quotes(cell) + " fits two of the date formats: give each as COLUMN=FORMAT");
@@ -212,19 +220,36 @@ std::optional<std::int64_t> TimeSpelling::read(std::string_view cell) const {
   }
   if (found) return found;
   const std::string iso = iso_format_for(cell);
-  return iso.empty() ? std::nullopt : read_as(iso, std::string(cell));
+  return iso.empty() ? std::nullopt : read_as(iso, std::string(cell), 0);
 }
 
-std::optional<std::int64_t> TimeSpelling::read_as(std::string format, std::string text) const {
+bool TimeSpelling::fits(std::string_view cell) const try {
+  return read(cell).has_value();
+} catch (const UnknownCentury&) {
+  return true;
+}
+
+std::optional<std::int64_t> TimeSpelling::read_as(std::string format, std::string text,
+                                                  int late_century) const {
   std::tm parts{.tm_mday = 1, .tm_gmtoff = offset_seconds_};
+  const auto parse = [&](const std::string& spelled) {
+    if (!parse_time(format, spelled, parts)) return false;
+    if (parts.tm_year >= 100 || !has_any(format, {"%y", "%D"}) || has_any(format, {"%C"})) return true;
+    if (late_century == 0) {
+      throw UnknownCentury(fmt::format(
+          "{0} may be in 19{1} or in 20{1}. Give its format as COLUMN=FORMAT, with %19y or %20y for the "
+          "century of the years from 69 to 99",
+          in_quotes(spelled), parts.tm_year));
+    }
+    parts.tm_year += late_century - 1900;
+    return true;
+  };
   const std::optional<std::int64_t> fraction = take_fraction(format, text);
-  if (!fraction || !parse_time(format, text, parts)) return std::nullopt;
+  if (!fraction || !parse(text)) return std::nullopt;
   const std::optional<std::int64_t> time = nanoseconds_at(parts, *fraction);
   // 13005 may be 13:00:05 or 01:30:05.
   const std::string padded = with_leading_zeros(format, text);
-  return padded == text || (parse_time(format, padded, parts) && nanoseconds_at(parts, *fraction) == time)
-             ? time
-             : std::nullopt;
+  return padded == text || (parse(padded) && nanoseconds_at(parts, *fraction) == time) ? time : std::nullopt;
 }
 
 Value parse_published_value(const Schema& schema, FieldIndex index, std::string_view text) {

@@ -20,11 +20,15 @@ class TimeSpelling {
   [[nodiscard]] bool has_formats() const { return !formats_.empty(); }
   /// Nanoseconds since 1970. None if no format fits. Throws InputError if two fit and disagree.
   [[nodiscard]] std::optional<std::int64_t> read(std::string_view cell) const;
+  /// Whether it is a time, even if its century is unknown.
+  [[nodiscard]] bool fits(std::string_view cell) const;
 
  private:
-  [[nodiscard]] std::optional<std::int64_t> read_as(std::string format, std::string text) const;
+  [[nodiscard]] std::optional<std::int64_t> read_as(std::string format, std::string text,
+                                                    int late_century) const;
 
   std::vector<std::string> formats_;
+  std::vector<int> late_centuries_;  ///< For each format, that of the years 69 to 99, or 0 if it names none.
   std::int64_t offset_seconds_ = 0;
 };
 

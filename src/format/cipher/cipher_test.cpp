@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <random>
 #include <set>
 
@@ -15,7 +16,9 @@ TEST(SeatTree, ACoverGivesEverySeatOneKeyButThoseLeftOut) {
   for (const Seat range : {4U, 64U, 5000U, kLastSeat}) {
     std::set<Seat> out{0};
     for (int draw = 0; draw < 12; ++draw) out.insert(random() % range);
-    const std::vector<Difference> cover = cover_without(std::vector(out.begin(), out.end()));
+    std::vector<Subtree> leaves(out.size());
+    std::ranges::transform(out, leaves.begin(), [](Seat seat) { return Subtree{seat}; });
+    const std::vector<Difference> cover = cover_without(leaves);
     EXPECT_LT(cover.size(), 2 * out.size());
     std::set<Seat> tried{kLastSeat};
     for (const Seat seat : out)

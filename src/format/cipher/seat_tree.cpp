@@ -28,16 +28,18 @@ Secret key_of(const Secret& master, Difference difference) {
   return key_of_label(label_of(master, difference));
 }
 
-std::vector<Difference> cover_without(std::span<const Seat> left_out) {
+std::vector<Difference> cover_without(std::span<const Subtree> left_out) {
   std::vector<Difference> cover;
-  std::vector<std::pair<unsigned, std::span<const Seat>>> waiting{{kTreeHeight, left_out}};
+  std::vector<std::pair<unsigned, std::span<const Subtree>>> waiting{{kTreeHeight, left_out}};
   while (!waiting.empty()) {
     const auto [height, seats] = waiting.back();
     waiting.pop_back();
-    const Subtree hole = Subtree::above(seats.front(), std::bit_width(seats.front() ^ seats.back()));
+    const Seat first = seats.front().first;
+    const Subtree hole =
+        seats.size() == 1 ? seats.front() : Subtree::above(first, std::bit_width(first ^ seats.back().first));
     if (hole.height < height) cover.push_back({height, hole});
-    if (hole.height == 0) continue;
-    const auto middle = std::ranges::lower_bound(seats, hole.first + hole.size() / 2);
+    if (seats.size() == 1) continue;
+    const auto middle = std::ranges::lower_bound(seats, hole.first + hole.size() / 2, {}, &Subtree::first);
     waiting.emplace_back(hole.height - 1, std::span(middle, seats.end()));
     waiting.emplace_back(hole.height - 1, std::span(seats.begin(), middle));
   }

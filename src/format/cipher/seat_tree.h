@@ -38,7 +38,7 @@ Secret key_of(const Secret& master, Subtree subtree);
 Secret key_of(const Secret& master, Difference difference);
 /// Has every seat once, but none of `left_out`, which rise and are at least one. It has fewer than two parts
 /// for each of those.
-std::vector<Difference> cover_without(std::span<const Seat> left_out);
+std::vector<Difference> cover_without(std::span<const Subtree> left_out);
 
 /// What one seat is given for good.
 class SeatKeys {

@@ -65,9 +65,10 @@ class SampleTable {
   /// Any value of a type, with little pattern.
   Value wild_value(bool textual) {
     if (below(6) == 0) return {};
-    if (textual)
-      return letters(below(below(20) == 0 ? 300 : 12), below(2) == 0 ? '.' : 0, below(2) == 0 ? 5 : 200);
-    return static_cast<std::int64_t>(random_()) >> below(64);
+    if (!textual) return static_cast<std::int64_t>(random_()) >> below(64);
+    const int kinds = below(2) == 0 ? 5 : 200;
+    const char first = below(2) == 0 ? '.' : 0;
+    return letters(below(below(20) == 0 ? 300 : 12), first, kinds);
   }
 
   std::int64_t below(std::int64_t count) { return static_cast<std::int64_t>(random_() % count); }

@@ -17,6 +17,13 @@ void ReportReceiver::learn_of(Version version, Instant arrival) {
   last_news_ = std::max(last_news_, arrival);
 }
 
+void ReportReceiver::note_progress(Reach& furthest, Reach reach, Instant arrival) {
+  // A replay or a slower line may repeat a part, which is no news.
+  if (std::get<0>(reach) <= latest_sent_ || reach <= furthest) return;
+  furthest = reach;
+  last_news_ = std::max(last_news_, arrival);
+}
+
 void ReportReceiver::take(const wire::Frame& frame, const wire::Block& block) {
   if (const auto* report = std::get_if<wire::ReportFrame>(&frame)) {
     take(*report, block);
@@ -36,12 +43,7 @@ void ReportReceiver::take(const wire::ReportFrame& frame, const wire::Block& blo
   // Reports leave in order. A replay can begin past rows that are awaited, which shows that they were missed.
   if (!behind_rows_ && frame.version > latest_sent_) latest_sent_ = frame.version - 1;
   if (frame.rows.bytes > 0) expect_rows(frame, part, block);
-  // A replay or a slower line may repeat a part, which is no news.
-  const Reach reach{frame.version, frame.section, frame.end()};
-  if (frame.version > latest_sent_ && reach > furthest_) {
-    furthest_ = reach;
-    last_news_ = std::max(last_news_, block.arrival);
-  }
+  note_progress(furthest_, {frame.version, frame.section, frame.end()}, block.arrival);
   // A successor sends again, whole, the report that its predecessor's last part began.
   settle();
   const auto order = [](const Part& each) { return std::tie(each.version, each.section, each.from); };
@@ -67,7 +69,8 @@ void ReportReceiver::expect_rows(const wire::ReportFrame& frame, Part part, cons
   for (std::size_t place = 0; place < frame.row_count(); ++place) {
     part.from = frame.offset + frame.row(place).at;
     part.to = part.from + frame.row(place).size;
-    vouchers.push_back({part, frame.digest(place), static_cast<std::uint16_t>(place)});
+    const Row row{part, frame.row(place).at + frame.row(place).size};
+    vouchers.push_back({row, frame.digest(place), static_cast<std::uint16_t>(place)});
   }
   rows_.expect({wire::Flow::kReportRows, block.label.sender(), frame.rows.first_number}, frame.row_count(),
                std::move(vouchers), block.arrival, std::bind_front(&ReportReceiver::use, this));
@@ -76,7 +79,8 @@ void ReportReceiver::expect_rows(const wire::ReportFrame& frame, Part part, cons
 void ReportReceiver::settle(bool overdue) {
   auto part = arriving_.begin();
   for (; part != arriving_.end(); ++part) {
-    const bool waits = !overdue && streams_[part->section].lacks(part->stream, part->from, part->to);
+    const bool waits = !overdue && part->version > latest_sent_ &&
+                       streams_[part->section].lacks(part->stream, part->from, part->to);
     latest_sent_ = std::max(latest_sent_, part->ends_version && !waits ? part->version : part->version - 1);
     if (waits) break;
   }
@@ -136,7 +140,7 @@ bool ReportReceiver::use(const Role& role, const wire::RowPacket& packet) {
     streams_[sum->section].take(sum->stream, sum->rows, packet.row);
     return true;
   }
-  const Part& part = std::get<Part>(role);
+  const Part& part = std::get<Row>(role).part;
   if (packet.row.size() == part.to - part.from)
     streams_[part.section].take(part.stream, part.from, packet.row);
   return part.version <= latest_sent_;
@@ -156,6 +160,10 @@ bool ReportReceiver::take(const wire::RowPacket& packet, Instant arrival) {
   bool fills_hole = false;
   const auto fill = [&](const Role& role, const wire::RowPacket& vouched) {
     fills_hole = use(role, vouched);
+    // On a slow link, one block's rows take longer than a silence does. They put one off, but end none.
+    const auto* row = std::get_if<Row>(&role);
+    if (row != nullptr && seconds(arrival - last_news_) <= kLongestStepSeconds)
+      note_progress(furthest_row_, {row->part.version, row->part.section, row->end}, arrival);
   };
   Vouchers<Role>& vouchers = is_row ? rows_ : sums_;
   if (!vouchers.redeem(packet, is_wanted, fill)) vouchers.keep(packet, arrival);

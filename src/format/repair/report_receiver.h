@@ -52,7 +52,11 @@ class ReportReceiver {
     Section section = kFirstSection;
     RowSum rows;
   };
-  using Role = std::variant<Part, StreamSum>;
+  struct Row {
+    Part part;
+    std::size_t end = 0;  ///< In its section.
+  };
+  using Role = std::variant<Row, StreamSum>;
   /// Nothing vouches yet for the packets whose frame has yet to come, so they must not crowd out pages.
   static constexpr std::size_t kMostVoucherBytes = 48'000;
   /// Rows wait while their block does, and those of one block may have a frame each.
@@ -70,6 +74,7 @@ class ReportReceiver {
   /// their blocks told of them.
   void settle(bool overdue = false);
   void learn_of(Version version, Instant arrival);
+  void note_progress(Reach& furthest, Reach reach, Instant arrival);
 
   BySection<ReportStream> streams_;
   Vouchers<Role> rows_{kMostRowVoucherBytes};
@@ -80,7 +85,8 @@ class ReportReceiver {
   bool block_ended_ = false;
   bool behind_rows_ = false;  ///< An earlier frame of the block that is being read has announced rows.
   Version latest_sent_ = 0;
-  Reach furthest_;  ///< That any part has had.
+  Reach furthest_;      ///< That any part has had.
+  Reach furthest_row_;  ///< That any row has had.
   Instant last_news_;
   /// The packets that recent frames have announced, and the seconds that those took. Both fade with time.
   BySection<double> recent_packets_{};

@@ -576,6 +576,18 @@ TEST_F(LargeReports, AreMissedOnceALaterBlockGoesBeyondThoseThatItRepeats) {
   EXPECT_EQ(receiver.latest_sent(), stream().taken() + 1);
 }
 
+TEST_F(LargeReports, ThatCameWholeCountAsSentOnceOneBeforeThemIsKnownToBeMissed) {
+  Aired block = next();
+  block.frames.pop_back();
+  const Aired whole = next();
+  block.frames.insert(block.frames.end(), whole.frames.begin(), whole.frames.end());
+  hear_frames(block);
+  hear_rows(whole);
+  ASSERT_EQ(receiver.latest_sent(), bodies.size() - 2);
+  hear_frames(whole);
+  EXPECT_EQ(receiver.latest_sent(), bodies.size());
+}
+
 TEST_F(LargeReports, EndNoSilenceByRowsThatComeLongAfterTheirBlock) {
   const Aired aired = next();
   hear_frames(aired);

@@ -77,7 +77,7 @@ void SealFlow::keep_only(const Wanted& wanted) {
 }
 
 void SealFlow::count_missed(wire::PacketId id) {
-  const std::int32_t step = newest_ && newest_->sender == id.sender ? places_after(id, *newest_) : 1;
+  const std::int32_t step = newest_ ? places_after(id, *newest_) : 1;
   if (step <= 0) return;
   missed_ += step - 1;
   newest_ = id;
@@ -89,6 +89,8 @@ std::optional<wire::Block> SealFlow::add(const wire::AirPacket& packet, const wi
   // A sender of a later lineage may have the tag and the numbers of an earlier one.
   if (seal.label.lineage > lineage_) had_ = {};
   lineage_ = std::max(lineage_, seal.label.lineage);
+  const std::pair sender(seal.label.lineage, seal.label.epoch);
+  if (std::exchange(last_sender_, sender) != sender) newest_ = newest_finished_ = std::nullopt;
   had_[id.number % had_.size()] = had(id, seal);
   count_missed(id);
   if (id.sender == summed_sender_ && system_.involves(id.number)) {
@@ -113,9 +115,7 @@ std::optional<wire::Block> SealFlow::add(const wire::AirPacket& packet, const wi
     if (seal.parts > 1) block = join(first, seal.parts, arrival, joined);
     trim();
   }
-  if (block &&
-      (!newest_finished_ || newest_finished_->sender != id.sender || places_after(id, *newest_finished_) > 0))
-    newest_finished_ = id;
+  if (block && (!newest_finished_ || places_after(id, *newest_finished_) > 0)) newest_finished_ = id;
   return block;
 }
 
@@ -228,8 +228,9 @@ void SealFlow::expire(Instant now) {
 
 void SealFlow::shed() {
   keep_only([this](const Kept& kept) {
-    return kept.awaited && !(newest_finished_ && newest_finished_->sender == kept.id.sender &&
-                             places_after(*newest_finished_, kept.id) > 0);
+    return kept.awaited &&
+           !(newest_finished_ && last_sender_ == std::pair(kept.label.lineage, kept.label.epoch) &&
+             places_after(*newest_finished_, kept.id) > 0);
   });
   sums_.clear();
   doubts_ = 0;

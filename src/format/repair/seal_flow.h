@@ -87,6 +87,8 @@ class SealFlow {
   std::array<Had, 256> had_{};  ///< By the lowest byte of their numbers.
   std::deque<Kept> kept_;       ///< In the order of their coming.
   std::size_t kept_bytes_ = 0;
+  /// The next two are of its seals. Numbers start again with each sender, and two may share a tag.
+  std::pair<Lineage, Epoch> last_sender_;
   std::optional<wire::PacketId> newest_;
   std::optional<wire::PacketId> newest_finished_;
   std::uint64_t missed_ = 0;

@@ -113,6 +113,21 @@ TEST_F(Seals, AreMendedThoughAnEarlierLineageUsedTheirTagAndNumbers) {
   EXPECT_THAT(hear(std::span(air).last(1)), ElementsAre(payload));
 }
 
+TEST_F(Seals, AreJoinedInAFullCacheAndCountedIfLostThoughAnEarlierLineageWithTheirTagGotFurther) {
+  for (int block = 0; block < 50; ++block) hear(writer.write(kLabel, noise(10)));
+  wire::BlockLabel later = kLabel;
+  ++later.lineage;
+  SealWriter successor(kFeed, key_with(1), 1500);
+  const Bytes payload = noise(2000);
+  const Air air = successor.write(later, payload);
+  hear(std::span(air).first(1));
+  receiver.shrink(0);
+  EXPECT_THAT(hear(std::span(air).subspan(1)), ElementsAre(payload));
+  std::ignore = successor.write(later, noise(10));
+  hear(successor.write(later, noise(10)));
+  EXPECT_EQ(receiver.counters().blocks_lost, 1U);
+}
+
 TEST_F(Seals, ThatAreHeldAreTakenBeforeAMendedManifestRetiresTheirKey) {
   const Bytes payload = noise(10);
   receiver.receive(writer.write(kLabel, payload).front(), now, note, nullptr, true);

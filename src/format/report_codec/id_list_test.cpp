@@ -12,8 +12,10 @@ TEST(IdList, KeepsAnyRunsThroughCopyAfterCopy) {
     std::mt19937 chance(seed);
     // They are consecutive, scattered or in clusters.
     std::vector<RecordId> ids(1 + chance() % 600);
-    for (RecordId last = 0; RecordId & id : ids)
-      id = last += 1 + chance() % (chance() % 4 < seed % 4 ? 1 : 1U << seed % 17);
+    for (RecordId last = 0; RecordId & id : ids) {
+      const auto step = chance();
+      id = last += 1 + step % (chance() % 4 < seed % 4 ? 1 : 1U << seed % 17);
+    }
     bits::BitWriter list;
     write_ids(list, ids);
     for (int copies = 0; copies < 4; ++copies) {

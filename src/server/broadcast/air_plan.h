@@ -38,6 +38,7 @@ struct AirLoad {
   double hot = 0;                 ///< What the hot disk takes, within its share.
   double models_and_windows = 0;  ///< What those take.
   double terminal_overhead = 0;   ///< The bytes that a terminal needs for models and packets on their way.
+  double whole_link = 1;          ///< What the disks would get with no reports and no other channel.
   GroupSet history_groups = 0;    ///< Those whose old values have been airing, and have not been given up.
   double models_scale = 1;        ///< As in LinkShare.
   double history_scale = 1;

@@ -48,6 +48,13 @@ Bookmark Bookmark::read(ByteView bytes) {
   return bookmark;
 }
 
+Bookmark Bookmark::without_waits() const {
+  Bookmark place = *this;
+  for (Turn& turn : place.turns) turn.waits = {};
+  place.row_wait = {};
+  return place;
+}
+
 Bytes Bookmark::write() const {
   const auto& [quick, flat, live] = turns;
   Bytes bytes{kForm};

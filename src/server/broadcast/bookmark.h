@@ -19,6 +19,9 @@ struct Bookmark {
   /// One that an earlier release wrote gives the start of every disk. Throws FormatError.
   static Bookmark read(ByteView bytes);
   [[nodiscard]] Bytes write() const;
+  /// For one of an earlier lineage. Its disks may be old copies, and a lost history have aired every item
+  /// since.
+  [[nodiscard]] Bookmark without_waits() const;
 
   std::array<Turn, 3> turns;  ///< Of the quick disk, the flat disk and the live code, whose pages are steps.
   std::uint32_t table = 0;    ///< The name of the live code's.

@@ -187,6 +187,7 @@ struct Broadcaster::Parts {
                  .free = bulk_rate * bulk.efficiency(),
                  .models_scale = share.models_scale,
                  .history_scale = share.history_scale};
+    load.whole_link = pacer.rate() * bulk.efficiency();
     load.terminal_overhead = static_cast<double>(bulk.terminal_bytes());
     for (const Section section : kSections) {
       const double rate = load.reports[section] = steady_changes[section].per_second();
@@ -396,6 +397,8 @@ Broadcaster::Broadcaster(FeedId feed, Lineage lineage, const wire::SigningKey& k
 Broadcaster::~Broadcaster() = default;
 
 void Broadcaster::continue_as(const Descent& descent) {
+  if (descent.rank.lineage != parts_->maker.lineage())
+    parts_->bookmark = Bookmark::read(parts_->bookmark).without_waits().write();
   parts_->maker.set_lineage(descent.rank, descent.name);
   parts_->beacons.change_ancestors(descent.ancestors);
 }

@@ -157,6 +157,7 @@ bool Models::maintain(Instant now, bool sending, std::span<const double> bytes, 
   if (!training_ || !training_->done()) return false;
   std::vector<GroupModel> trained = std::exchange(training_, std::nullopt)->take();
   rested_ = now + 2s + 2 * (now - training_began_);
+  if (std::exchange(training_is_outrun_, false)) return false;
   for (std::size_t group = 0; group < models_.size(); ++group) {
     if (trained[group].id != models_[group].id && trained[group].saving > kUpheavalSaving &&
         !results_[group].follows_rough)
@@ -167,7 +168,21 @@ bool Models::maintain(Instant now, bool sending, std::span<const double> bytes, 
   return changed;
 }
 
+void Models::adopt_first(const wire::ModelFrame& frame) {
+  const Schema& schema = store_.schema();
+  if (frame.group != overheard_.size()) return;
+  const Training trial{.schema = schema, .trial = sample_pages(store_, 2, 0)};
+  GroupModel& model = overheard_.emplace_back(trial.tried(
+      frame.group, {frame.group, page_codec::PageCodec::parse(schema.fields_of(frame.group), frame.model)}));
+  model.least_bytes_per_page = model.bytes_per_page;
+  if (overheard_.size() < schema.groups.size()) return;
+  models_ = std::exchange(overheard_, {});
+  results_.resize(models_.size());
+  training_is_outrun_ = training_.has_value();
+}
+
 void Models::adopt(const wire::ModelFrame& frame) {
+  if (models_.empty()) return adopt_first(frame);
   if (frame.group >= models_.size() || models_[frame.group].id == wire::model_id(frame.group, frame.model))
     return;
   GroupModel adopted(frame.group,

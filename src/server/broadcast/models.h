@@ -36,6 +36,7 @@ class Models {
   /// air have drifted up.
   bool maintain(Instant now, bool sending, std::span<const double> bytes, std::size_t max_model_bytes,
                 std::size_t terminal_cache_bytes);
+  /// One that has yet to train its own takes the sender's once it has heard them all.
   void adopt(const wire::ModelFrame& frame);
 
   /// The groups that have a model. The rest cannot air yet.
@@ -54,10 +55,13 @@ class Models {
   };
 
   GroupSet due(Instant now, bool sending, std::span<const double> bytes);
+  void adopt_first(const wire::ModelFrame& frame);
 
   const store::Store& store_;
   Executor executor_;
   std::vector<GroupModel> models_;
+  std::vector<GroupModel> overheard_;  ///< Of the first groups, while it has no models.
+  bool training_is_outrun_ = false;    ///< The sender's models have come while its first were being trained.
   std::vector<Results> results_;
   std::optional<Job<std::vector<GroupModel>>> training_;
   Instant training_began_;

@@ -103,7 +103,16 @@ TEST(Models, AreAdoptedByAServerThatHasYetToTrainItsOwn) {
   Models starting(store, [](const auto& /*job*/) {});
   sender.maintain(now, true, {}, kModelBytes, kCacheBytes);
   starting.maintain(now, false, {}, kModelBytes, kCacheBytes);
-  starting.adopt({0, sender.of(0).bytes});
+  for (std::size_t group = 0; group < sender.count(); ++group)
+    starting.adopt({static_cast<GroupIndex>(group), sender.of(static_cast<GroupIndex>(group)).bytes});
+  ASSERT_EQ(starting.count(), sender.count()) << "no page can air";
+  EXPECT_GT(starting.of(kKeyGroup).bytes_per_page, 0);
+}
+
+TEST(Models, AreReadyInAServerThatHasOnlyJustStarted) {
+  const store::Store store = listed_names();
+  Models starting(store, [](const auto& /*job*/) {});
+  starting.maintain(Instant(std::chrono::hours(1)), true, {}, kModelBytes, kCacheBytes);
   expect_failure("no page can air", [&] { EXPECT_GT(starting.count(), 0) << "no page can air"; });
 }
 

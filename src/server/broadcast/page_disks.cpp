@@ -99,7 +99,10 @@ ByDisk<double> PageDisks::take_stock(Duration elapsed, const AirSettings& settin
     // No turn is under way until the first page has left, which on a slow channel is seconds after its model.
     turning_[disk].meter.forget(std::nullopt, clock_.at_most());
     // A server that has just started has no sizes until it has models, and the last sender's waits go on.
-    if (!group_bytes_.empty() && disk_bytes_[disk] <= 0) turning_[disk].meter.start({}, clock_.at_most());
+    if (!group_bytes_.empty() && disk_bytes_[disk] <= 0) {
+      turning_[disk].meter.start({}, clock_.at_most());
+      turning_[disk].lap = {};
+    }
   }
   return disk_bytes_;
 }
@@ -121,6 +124,7 @@ void PageDisks::start(const Bookmark& bookmark, Instant now) {
     turning_[disk].meter.start(turn.waits, clock_.at_most());
     turning_[disk].slices.clear();
     turning_[disk].unsent = turn.page;
+    turning_[disk].lap = {};
     // The last sender may have aired the next pages after its bookmark.
     turning_[disk].meter = meter_without_next_pages(disk);
   }
@@ -179,7 +183,7 @@ void PageDisks::cut_page(Disk disk, std::size_t frame_bytes) {
 }
 
 FrameWork PageDisks::next_slices(Disk disk, Instant now, std::size_t frame_bytes) {
-  auto& [cursor, meter, sweep, slices, unsent] = turning_[disk];
+  auto& [cursor, meter, sweep, slices, unsent, lap] = turning_[disk];
   std::map<GroupIndex, GroupCoder> coders;
   std::vector<SliceToWrite> parts;
   double bytes = 0;
@@ -207,7 +211,7 @@ FrameWork PageDisks::next_slices(Disk disk, Instant now, std::size_t frame_bytes
 }
 
 FrameWork PageDisks::next_symbols(Instant now, std::size_t frame_bytes) {
-  auto& [cursor, meter, sweep, slices, unsent] = turning_[kLiveDisk];
+  auto& [cursor, meter, sweep, slices, unsent, lap] = turning_[kLiveDisk];
   LiveDisk& live = live_.value();
   const std::uint32_t first = cursor.page();
   const std::uint32_t count =
@@ -275,6 +279,10 @@ void PageDisks::sent(GroupIndex group, PageNumber page) {
   for (; ahead < pages && store_.peek((page + ahead) % pages) == nullptr; ++ahead)
     meter.aired((page + ahead) % pages, pages, clock_.at_most());
   turning_[disk].unsent = page + ahead;
+  Lap& lap = turning_[disk].lap;
+  if (page > std::exchange(lap.page, page)) return;
+  lap.last_length = clock_.on_air() - lap.began.value_or(clock_.on_air());
+  lap.began = clock_.at_most();
 }
 
 std::vector<Disk> PageDisks::disks_by_group() const {
@@ -320,6 +328,10 @@ std::vector<wire::DiskPlan> PageDisks::describe() const {
     plan->bytes += static_cast<std::uint64_t>(group_bytes_[group]);
   }
   return disks;
+}
+
+Duration PageDisks::last_turn() const {
+  return std::max(turning_[kQuickDisk].lap.last_length, turning_[kFlatDisk].lap.last_length);
 }
 
 Duration PageDisks::cycle() const {

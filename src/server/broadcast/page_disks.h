@@ -55,16 +55,25 @@ class PageDisks {
   [[nodiscard]] std::vector<wire::DiskPlan> describe() const;
   /// The longest that any item has waited on air for its turn.
   [[nodiscard]] Duration cycle() const;
+  /// How long the slowest disk of pages took over its last turn, or less.
+  [[nodiscard]] Duration last_turn() const;
   /// As RowDisks'.
   [[nodiscard]] GroupSet wanted_whole() const { return rows_.wanted_whole(); }
 
  private:
+  /// From one page's leaving until it, or an earlier one, leaves again.
+  struct Lap {
+    PageNumber page = 0;  ///< The last to leave.
+    std::optional<Duration> began;
+    Duration last_length{};
+  };
   struct Turning {
     DiskCursor cursor;
     TurnMeter meter;
     Sweep sweep;
     std::deque<std::pair<GroupIndex, Slice>> slices;  ///< What is left of the cursor's page.
     PageNumber unsent = 0;  ///< The next page to leave, counting round. The cursor is further on.
+    Lap lap;
   };
 
   [[nodiscard]] Disk disk_of(GroupIndex group) const;

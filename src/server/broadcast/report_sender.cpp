@@ -204,6 +204,22 @@ void ReportSender::queue(std::span<Bytes> datagrams, bool repair, Instant from, 
   }
 }
 
+// Terminals take only seals and rows for news, so few other packets may come together.
+void ReportSender::queue_long_block(std::span<Bytes> seals, std::span<Bytes> spares, Draft& draft,
+                                    Instant now) {
+  queue(seals, false, now, {});
+  for (std::size_t row = 0; row < draft.rows.size(); ++row) {
+    const auto share_of = [&](std::span<Bytes> all) {
+      const std::size_t first = all.size() * row / draft.rows.size();
+      return all.subspan(first, all.size() * (row + 1) / draft.rows.size() - first);
+    };
+    queue(share_of(spares), false, now, {});
+    queue(share_of(draft.long_sums), true, now, {});
+    queue(share_of(draft.rows), false, now, {});
+  }
+  queue(draft.short_sums, false, now, {});
+}
+
 void ReportSender::seal_block(Instant now, const ReportPace& pace, const BeaconWriter& beacon) {
   if (!std::exchange(has_begun_, true)) inherit_windows(now, pace);
   Draft draft{.short_from = std::exchange(block_starts_, stream_ends())};
@@ -219,6 +235,8 @@ void ReportSender::seal_block(Instant now, const ReportPace& pace, const BeaconW
       from_seconds(static_cast<double>(air - draft.report_bytes) / pace.overhead_rate), kLongestHold);
   hold_until_ = seals.size() + draft.rows.size() < kPacketsOfAnEfficientBlock ? now + hold : now;
 
+  if (pace.capacity < kLeastEfficientRows * maker_.row_bytes() && draft.rows.size() > kLeastEfficientRows)
+    return queue_long_block(seals, spares, draft, now);
   const std::size_t leading_rows = std::min(draft.rows.size(), kBytesBeforeSpare / maker_.row_bytes());
   const std::size_t early_spares = draft.rows.empty() ? 0 : (spares.size() + 1) / 2;
   for (const std::span datagrams :

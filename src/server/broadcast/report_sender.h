@@ -76,6 +76,7 @@ class ReportSender {
   std::vector<Bytes> make_sums(const wire::RepairFrame& frame, wire::RepairFrame::Sums& sums,
                                const BySection<std::size_t>& counts);
   void write_repair(Instant now, const ReportPace& pace, Draft& draft);
+  void queue_long_block(std::span<Bytes> seals, std::span<Bytes> spares, Draft& draft, Instant now);
   void seal_block(Instant now, const ReportPace& pace, const BeaconWriter& beacon);
   void queue(std::span<Bytes> datagrams, bool repair, Instant from, Duration span);
 

@@ -119,7 +119,12 @@ void Schedule::replan(Instant now, const AirSettings& settings, AirLoad load, bo
 
   free_air_ = load.free;
   disks_.follow(plan_);
-  cycle_ = announced_cycle(sending ? disks_.cycle() : std::ranges::max(plan_.periods));
+  // With few pages, every wait may have only just begun. The last turn stands for as long as the link alone
+  // makes the next one take.
+  const Duration least =
+      std::min(disks_.last_turn(),
+               from_seconds((load.disk_bytes[kQuickDisk] + load.disk_bytes[kFlatDisk]) / load.whole_link));
+  cycle_ = announced_cycle(sending ? std::max(disks_.cycle(), least) : std::ranges::max(plan_.periods));
   history_.follow(plan_.history, oldest_snapshot(cycle_), sending, now);
   // The measured cycle is still short in a new feed's first turn.
   const Duration expected = announced_cycle(std::ranges::max(plan_.periods));

@@ -20,7 +20,9 @@ constexpr std::size_t kRecords = 100'000;
 constexpr wire::KeySeed kSharedRoot{1};
 
 std::string noisy_name(std::mt19937_64& random) {
-  return fmt::format("{:x}{:x}{:x}{:x}{:x}", random(), random(), random(), random(), random());
+  std::string text;
+  for (int part = 0; part < 5; ++part) text.insert(0, fmt::format("{:x}", random()));
+  return text;
 }
 
 store::Store noisy_names() {
@@ -152,8 +154,10 @@ class Takeovers : public testing::Test {
       batch.commands.push_back(
           {Command::Kind::kSet, numbered_key(random_() % kRecords), {{kName, noisy_name(random_)}}});
     }
-    while (batch.commands.size() < 200)
-      batch.commands.push_back(set_bid(numbered_key(random_() % kRecords), random_() % 10'000));
+    while (batch.commands.size() < 200) {
+      const auto bid = static_cast<std::int64_t>(random_() % 10'000);
+      batch.commands.push_back(set_bid(numbered_key(random_() % kRecords), bid));
+    }
     planner.add(batch);
     const store::Plan plan = planner.plan();
     const Schema& schema = sender_->store.schema();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 
 #include "base/record/lineage.h"
 #include "server/loads/load_state.h"
@@ -18,6 +19,7 @@ struct Checkpoint {
   loads::LoadState loads;  ///< Kept beside the store, since it changes with that and may be as long to write.
   std::string servers;     ///< Their latest list, encoded, once that has changed. Only a restore reads it.
   LineageName name = 0;    ///< Of its lineage.
+  std::set<std::string> revoked;  ///< The serials of those certificates. Only a restore reads them.
 };
 
 /// A checkpoint that is still to be written, once, while its store may go on.
@@ -30,7 +32,8 @@ struct Snapshot {
         encode_server_state([bytes = checkpoint.server_state] { return bytes; }),
         loads(checkpoint.loads),
         servers(checkpoint.servers),
-        name(checkpoint.name) {
+        name(checkpoint.name),
+        revoked(checkpoint.revoked) {
     for (const ChannelIndex channel : checkpoint.store.channels())
       pages.push_back(std::make_shared<store::PastVersion>(checkpoint.store[channel]));
   }
@@ -45,6 +48,7 @@ struct Snapshot {
   loads::LoadState loads;
   std::string servers;
   LineageName name;
+  std::set<std::string> revoked;
 };
 
 /// Replaces `file` atomically and durably, or throws std::system_error and leaves it as it was.

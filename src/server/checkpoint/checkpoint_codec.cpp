@@ -149,9 +149,10 @@ void encode_checkpoint(Snapshot snapshot, const std::function<void(ByteView)>& w
       for (const Bytes& page : pieces) write(page);
     }
   }
-  if (snapshot.name == 0 && snapshot.servers.empty()) return;
+  if (snapshot.name == 0 && snapshot.servers.empty() && snapshot.revoked.empty()) return;
   out.fixed(snapshot.name);
-  out.raw(as_bytes(snapshot.servers));
+  out.text(snapshot.servers);
+  for (const std::string& serial : snapshot.revoked) out.text(serial);
   write(stored(piece));
 }
 
@@ -190,12 +191,15 @@ Checkpoint decode_checkpoint(const std::function<std::optional<ByteView>()>& nex
             });
   LineageName name = 0;
   std::string servers;
+  std::set<std::string> revoked;
   if (const std::optional<ByteView> last = next()) {
     const Bytes piece = expanded({last->begin(), last->end()});
     Reader in(piece);
     name = in.fixed<LineageName>();
-    servers = as_text(in.rest());
-    if ((name == 0 && servers.empty()) || next()) throw FormatError("the checkpoint goes on past its end");
+    servers = in.text();
+    while (!in.done()) revoked.emplace(in.text());
+    if ((name == 0 && servers.empty() && revoked.empty()) || next())
+      throw FormatError("the checkpoint goes on past its end");
   }
   return {feed,
           lineage,
@@ -204,7 +208,8 @@ Checkpoint decode_checkpoint(const std::function<std::optional<ByteView>()>& nex
           std::move(server_state),
           std::move(loads),
           std::move(servers),
-          name};
+          name,
+          std::move(revoked)};
 }
 
 }  // namespace kestrel::checkpoint

@@ -1,14 +1,19 @@
-// The certificates with which servers have voted, so that those of a server which has left can be refused.
+// The certificates that servers have been given, so that those of a server which has left can be refused.
 // The log and each disk hold the book, and mend each other, so it outlasts a restore and an empty disk.
 #pragma once
 
 #include <mutex>
-#include <set>
 
+#include "server/cluster/certificate_notes.h"
 #include "server/cluster/cluster_settings.h"
 #include "server/etcd_log/etcd_client.h"
+#include "server/etcd_log/transaction.h"
 
 namespace kestrel::cluster {
+
+/// For a change of the list: the server gets the certificate with that serial, and loses any that it had.
+void put_certificate(etcd_log::EtcdClient& member, etcd_log::EtcdTransaction& change,
+                     const config::ServerAddress& server, const std::string& serial);
 
 class CertificateBook {
  public:
@@ -17,6 +22,8 @@ class CertificateBook {
 
   /// Gives the log what it lacks, and the disk likewise if that is `writable`.
   void exchange(etcd_log::EtcdClient& member, bool writable);
+  /// A voter refuses these. So does this server, until it has read the log for itself.
+  void hear_of(const Serials& revoked);
   /// Call when the list has changed.
   void review();
   /// Any thread may call this.
@@ -24,8 +31,9 @@ class CertificateBook {
 
  private:
   const ClusterSettings& settings_;
-  std::set<std::string> notes_;  ///< Each is SERIAL/NAME/HOST or SERIAL/revoked.
-  std::size_t stored_ = 0;
+  CertificateNotes notes_;
+  std::size_t stored_ = notes_.texts().size();
+  Serials heard_;
   mutable std::mutex mutex_;
   Serials revoked_;
 };

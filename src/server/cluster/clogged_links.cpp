@@ -117,6 +117,15 @@ void visit_sockets(pid_t member, std::uint16_t port, const std::function<void(in
   }
 }
 
+void shut_down(pid_t member, std::uint16_t member_port, const std::vector<TcpLink>& links) {
+  std::set<ino_t> unwanted;
+  for (const TcpLink& link : links) unwanted.insert(link.inode);
+  visit_sockets(member, member_port, [&](int socket) {
+    struct stat status {};
+    if (fstat(socket, &status) == 0 && unwanted.contains(status.st_ino)) shutdown(socket, SHUT_RDWR);
+  });
+}
+
 }  // namespace
 
 bool has_clogged_link(std::uint16_t member_port) {
@@ -160,12 +169,11 @@ void thin_crowd(pid_t member, std::uint16_t member_port) {
   if (links.size() <= kMostMemberLinks) return;
   std::ranges::sort(links, {}, [](const TcpLink& link) { return link.traffic.bytes_acked; });
   links.resize(links.size() - kMostMemberLinks);
-  std::set<ino_t> unwanted;
-  for (const TcpLink& link : links) unwanted.insert(link.inode);
-  visit_sockets(member, member_port, [&](int socket) {
-    struct stat status {};
-    if (fstat(socket, &status) == 0 && unwanted.contains(status.st_ino)) shutdown(socket, SHUT_RDWR);
-  });
+  shut_down(member, member_port, links);
+}
+
+void end_links(pid_t member, std::uint16_t member_port) {
+  shut_down(member, member_port, links_on(member_port));
 }
 
 }  // namespace kestrel::cluster

@@ -33,5 +33,8 @@ inline constexpr std::size_t kMostMemberLinks = 100;
 /// Ends all but so many of that child's connections on that port. Those that were sent most stay, since
 /// nobody is sent more than a handshake without a certificate.
 void thin_crowd(pid_t member, std::uint16_t member_port);
+/// Closes every connection to that port, since etcd checks a certificate only in the handshake. Members
+/// connect again at once.
+void end_links(pid_t member, std::uint16_t member_port);
 
 }  // namespace kestrel::cluster

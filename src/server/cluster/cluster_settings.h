@@ -29,6 +29,7 @@ struct ClusterSettings {
   std::filesystem::path heard_file;    ///< Goes with the discards, since it says what terminals follow.
   std::filesystem::path staging_file;  ///< For the checkpoint that a restore sends.
   std::filesystem::path list_file;     ///< For later lists of servers. Without it, the list never changes.
+  std::filesystem::path certificates_file;
   /// Is told each later list that has this server.
   std::function<void(const config::ServerList&)> list_changed = [](const config::ServerList& /*list*/) {};
   PeerCertificates certificates;

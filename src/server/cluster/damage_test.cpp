@@ -247,7 +247,10 @@ TEST_F(RunningDamage, FlipsAllOverTheDatabaseForkNothing) {
   std::mt19937 random(1);  // NOLINT(cert-msc*): the same draws in every run
   cluster().signal_member(kVictim, SIGSTOP);
   const std::vector<std::size_t> places = bytes_in_use(database());
-  for (int flips = 0; flips < 300; ++flips) flip(database(), places[random() % places.size()], random() % 8);
+  for (int flips = 0; flips < 300; ++flips) {
+    const auto bit = random() % 8;
+    flip(database(), places[random() % places.size()], bit);
+  }
   cluster().signal_member(kVictim, SIGCONT);
   Recorder victim(cluster().log(kVictim), 0);
   cluster().append(0, 11, 20);

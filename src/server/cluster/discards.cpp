@@ -50,13 +50,17 @@ void keep_discards(const ClusterSettings& settings, const LogFolder& folder, con
   os::make_folder(kept);
   permissions(kept, fs::perms::owner_all);
   // A restore that never went on here would outrank the history that the operator wants back.
-  const LineageRank served = last_opened(members).value_or(LineageRank{UINT64_MAX, UINT64_MAX});
+  LineageRank served = last_opened(members).value_or(LineageRank{UINT64_MAX, UINT64_MAX});
+  if (const Lineage unspent = folder.first_unspent(); unspent != 0 && unspent < head.origin)
+    served = std::min(served, LineageRank{unspent - 1, unspent - 1});
   const auto home = [&](bool is_later) { return is_later ? kept / "never-served" : kept; };
   for (const fs::path& member : members)
     keep_member(member, home(origin_of(member) > served.origin) / "log" / member.filename());
   for (const StoredCheckpoint& each : checkpoints)
     keep_file(each.path, home(each.state.lineage > served.lineage) / "checkpoints" / each.path.filename());
-  if (exists(settings.heard_file)) keep_file(settings.heard_file, kept / settings.heard_file.filename());
+  for (const fs::path& file : {settings.heard_file, settings.certificates_file}) {
+    if (exists(file)) keep_file(file, kept / file.filename());
+  }
   sync_tree(kept);
   spdlog::warn("log: this disk holds a history that the feed does not go on from. It is kept in {}",
                kept.string());

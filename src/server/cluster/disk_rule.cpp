@@ -83,6 +83,14 @@ ServerSet lost_logs(const MemberStatuses& statuses, const LogPosition& best) {
   });
 }
 
+/// Disks that hold less than the best log says they did. They have lost what came later, as an empty one has.
+ServerSet old_copies(const MemberStatuses& statuses, const MemberStatus& best) {
+  return those(statuses, [&](const Heard& each) {
+    return each && each->position && each->position->lineage == best.position->lineage &&
+           each->position->head < best.traces.held.at(&each - statuses.data());
+  });
+}
+
 /// For a best log that is only a permit: the servers that have it.
 ServerSet holders_of_permit(const MemberStatuses& statuses, const LogPosition& best) {
   return those(statuses, [&](const Heard& each) { return holds_permit(each, best.lineage); });
@@ -119,6 +127,41 @@ bool may_have_held_more(ServerSet lost, const Voters& voters, std::size_t server
   return lost.count() + voters.unlisted > 1 && (2 * lost.count() >= servers || were_a_quorum(lost, voters));
 }
 
+/// With two of five lost or silent, a write may be left on one disk. These are the disks that would hide such
+/// a write if they were old copies. An operator who excuses a server has vouched that none is.
+ServerSet unproven_disks(const MemberStatuses& statuses, ServerSet lost, const Voters& voters) {
+  const ServerSet missing = lost | those(statuses, is_silent);
+  if (statuses.size() == config::kFewestServers || lost.none() || missing.count() < 2 ||
+      those(statuses, is_excused).any())
+    return {};
+  return ~missing & those(statuses, [&](const Heard& each) {
+    const ServerSet rest = (~lost).reset(&each - statuses.data());
+    const auto is_quorum_of = [&](ServerSet all) { return (rest & all).count() >= majority_of(all.count()); };
+    return each && !each->unbroken && !(is_quorum_of(voters.latest) && is_quorum_of(voters.earlier));
+  });
+}
+
+/// Whether the log of `holder` should have that version, and has not. It cannot tell before its history
+/// begins.
+bool lacks(const MemberStatus& holder, const Landmark& landmark) {
+  const std::vector<Ancestor>& history = holder.history;
+  if (history.empty() || landmark.rank.origin != holder.lineage ||
+      landmark.rank.lineage < history.front().lineage)
+    return false;
+  return std::ranges::none_of(history, [&](const Ancestor& each) {
+    return each.lineage == landmark.rank.lineage && landmark.version <= each.last &&
+           !etcd_log::are_other_names(each.name, landmark.name);
+  });
+}
+
+/// Only committed versions air.
+ServerSet aired_beyond(const MemberStatuses& statuses, const LogPosition& best) {
+  return those(statuses, [&](const Heard& each) {
+    return each && each->aired.rank == LineageRank{best.lineage, best.branch} &&
+           each->aired.version > best.head;
+  });
+}
+
 /// A server that has just been added or removed is not asked, and one of those that are may have an old disk.
 bool needs_unlisted_voters(const MemberStatus& best) {
   const Voters& voters = best.voters;
@@ -131,9 +174,9 @@ bool needs_unlisted_voters(const MemberStatus& best) {
 ServerSet checkpointed_beyond(const MemberStatuses& statuses, const LogPosition& best) {
   return those(statuses, [&](const Heard& each) {
     if (!each) return false;
-    const auto& [newest, heard, permitted] = each->traces;
+    const Checkpointed& newest = each->traces.checkpointed;
     return newest > Checkpointed{best.branch, best.head} &&
-           (newest.version > best.head || !each->position || heard.lineage >= newest.lineage);
+           (newest.version > best.head || !each->position || each->traces.heard.lineage >= newest.lineage);
   });
 }
 
@@ -173,13 +216,21 @@ ServerSet other_histories(const MemberStatuses& statuses, Lineage origin) {
   });
 }
 
-/// One history never uses a generation twice, so those come from another start from the same copies.
-ServerSet namesakes_of(const MemberStatuses& statuses, const LogPosition& best) {
+/// The disks of another start from the same copies. One history never uses a generation twice, and keeps all
+/// that it has served.
+ServerSet forks_of(const MemberStatuses& statuses, const MemberStatus& holder) {
+  const LogPosition& best = *holder.position;
   return those(statuses, [&](const Heard& each) {
     if (!each || !each->position || each->position->lineage != best.lineage) return false;
     const LogPosition& own = *each->position;
-    return etcd_log::are_other_names(own.name, best.name) && own.generation == best.generation;
+    return (etcd_log::are_other_names(own.name, best.name) && own.generation == best.generation) ||
+           lacks(holder, each->traces.served);
   });
+}
+
+bool has_served_another_log(const MemberStatus& joiner, const MemberStatus& sponsor) {
+  const bool other_name = !sponsor.history.empty() && sponsor.history.back().name != joiner.served_name;
+  return joiner.lineage != 0 && (joiner.lineage != sponsor.lineage || other_name);
 }
 
 Decision choose_a_history(std::string_view one, std::string_view other) {
@@ -265,14 +316,16 @@ Loss loss_without_the_silent(const MemberStatuses& statuses, ServerSet site) {
   if (!holder) return Loss::kAny;
   const MemberStatus& best = *statuses[*holder];
   const ServerSet silent = those(statuses, is_silent);
-  const ServerSet unread =
-      (silent & site) | lost_logs(statuses, *best.position) | those(statuses, has_damaged_log);
+  const ServerSet unread = (silent & site) | lost_logs(statuses, *best.position) |
+                           old_copies(statuses, best) | those(statuses, has_damaged_log);
   const ServerSet later =
       checkpointed_beyond(statuses, *best.position) | heard_beyond(statuses, *best.position);
   if (unread.any() || later.any() || last_promised(statuses) > best.position->generation) return Loss::kAny;
   // One that runs with its own site alone numbers the voters by that shorter list.
   const ServerSet others = best.list.servers.size() == statuses.size() ? silent : ServerSet();
-  return were_a_quorum(others, best.voters) ? Loss::kIfAlone : Loss::kNone;
+  // Another voter may have been told to go on while this site was down.
+  const bool may_be_outrun = (others & best.voters.latest).any() && !best.unbroken;
+  return may_be_outrun || were_a_quorum(others, best.voters) ? Loss::kIfAlone : Loss::kNone;
 }
 
 std::optional<std::size_t> best_disk(const MemberStatuses& statuses) {
@@ -352,9 +405,9 @@ Decision DiskRule::decide_joining(const MemberStatuses& statuses, Instant now) {
   const auto leader = std::ranges::find_if(statuses, leads);
   if (leader == statuses.end()) return {Action::kWait, kLeaderOutOfReach};
   const std::size_t sponsor = leader - statuses.begin();
-  if (const Lineage own = statuses[self_]->lineage; own != 0 && own != statuses[sponsor]->lineage) {
-    if (statuses[self_]->phase == Phase::kStopped) return {Action::kSurvey, "reading the disk"};
-    if (other_histories(statuses, statuses[sponsor]->lineage)[self_])
+  if (const MemberStatus& own = *statuses[self_]; has_served_another_log(own, **leader)) {
+    if (own.phase == Phase::kStopped) return {Action::kSurvey, "reading the disk"};
+    if (other_histories(statuses, statuses[sponsor]->lineage)[self_] || lacks(**leader, own.traces.served))
       return choose_a_history(names_[self_], names_of(those(statuses, can_write), " and "));
   }
   if (const ServerSet clogged = those(statuses, is_clogged);
@@ -379,8 +432,9 @@ std::optional<Decision> DiskRule::wait_for_missing_logs(const MemberStatuses& st
                                 names_[best])};
   }
   const LogPosition& position = *statuses[best]->position;
+  const ServerSet old = old_copies(statuses, *statuses[best]);
   const ServerSet lost = position.generation == 0 ? may_have_spent_permit(statuses, *statuses[best])
-                                                  : lost_logs(statuses, position);
+                                                  : lost_logs(statuses, position) | old;
   if (may_have_held_more(lost, statuses[best]->voters, statuses.size()) &&
       !holds_every_commit(statuses, best)) {
     if (statuses[best]->voters.unlisted > 0) {
@@ -390,10 +444,25 @@ std::optional<Decision> DiskRule::wait_for_missing_logs(const MemberStatuses& st
                       "[[servers]], or run `kestrel recover` on {}",
                       names_[best])};
     }
-    return Decision{Action::kWait,
-                    fmt::format("{} have lost their logs, so acknowledged updates may be gone: run "
-                                "`kestrel recover` on {}",
-                                names_of(lost, " and "), names_[best])};
+    return Decision{
+        Action::kWait,
+        fmt::format("{} have lost their logs{}, so acknowledged updates may be gone: run "
+                    "`kestrel recover` on {}",
+                    names_of(lost, " and "), old.any() ? " or hold old copies" : "", names_[best])};
+  }
+  if (const ServerSet unproven = unproven_disks(statuses, lost, statuses[best]->voters);
+      unproven.any() && position.generation > 0 && (lost & ~old).any()) {
+    const ServerSet silent = those(statuses, is_silent);
+    const std::string remedy =
+        silent.any() ? "Start " + names_of(silent, " and ")
+                     : fmt::format("If none is, stop {} and run `kestrel replace {} --confirm-off`",
+                                   names_of(lost, " and "), names_of(lost, " "));
+    return Decision{
+        Action::kWait,
+        fmt::format(
+            "without the log of {}, acknowledged updates may be gone if the disk of {} is an old copy. "
+            "{}. Otherwise run `kestrel recover` on {}",
+            names_of(lost, " or "), names_of(unproven, " or "), remedy, names_[best])};
   }
   return std::nullopt;
 }
@@ -415,7 +484,7 @@ Decision DiskRule::decide_seeding(const MemberStatuses& statuses) const {
       those(statuses, [&](const Heard& each) { return each && each->lineage == position.lineage; });
   if (const ServerSet others = other_histories(statuses, position.lineage); others.any())
     return choose_a_history(names_of(holders, " and "), names_of(others, " and "));
-  if (const ServerSet others = namesakes_of(statuses, position); others.any())
+  if (const ServerSet others = forks_of(statuses, *statuses[*best]); others.any())
     return choose_a_history(names_of(holders & ~others, " and "), names_of(others, " and "));
   if (const ServerSet begun = those(statuses, has_damaged_log) & holders;
       begun.any() && position.generation == 0) {
@@ -436,6 +505,13 @@ Decision DiskRule::decide_seeding(const MemberStatuses& statuses) const {
             fmt::format("{} heard a later lineage than the best log's, so acknowledged updates may be gone: "
                         "bring back the disk that holds it, or run `kestrel recover` on {}",
                         names_of(later, " and "), names_[*best])};
+  }
+  if (const ServerSet later = aired_beyond(statuses, position); later.any()) {
+    return {
+        Action::kWait,
+        fmt::format("{} heard later versions than the best log's {}, so acknowledged updates may be gone: "
+                    "bring back the disk that holds them, or run `kestrel recover` on {}",
+                    names_of(later, " and "), position.head, names_[*best])};
   }
   // Its holder's promise is the only trace that a permit was lent.
   if (const ServerSet lenders = holders_of_permit(statuses, position);

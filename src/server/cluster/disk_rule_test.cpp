@@ -99,15 +99,78 @@ TEST(DiskRule, AServerWithASlowLinkJoinsLast) {
       kJoin);
 }
 
+MemberStatus with_three_lineages(MemberStatus status) {
+  status.history = {{20, 100, 2}, {40, 200, 4}, {50, UINT64_MAX, 5}};
+  return status;
+}
+
+MemberStatus having_served(Lineage lineage, Version version, LineageName name) {
+  MemberStatus status = among(0b111);
+  status.traces.served = {{1, lineage}, version, name};
+  status.served_name = name;
+  return status;
+}
+
 TEST(DiskRule, ADiskOfAnotherStartFromTheSameCopiesDoesNotJoinUnasked) {
-  MemberStatus other = among(0b111);
-  other.position->branch = 60;
-  MemberStatus running = writing();
-  running.branch = 50;
-  expect_failure("joining through b", [&] {
-    const Decision decision = at_once({other, running, running});
+  const MemberStatus running = with_three_lineages(writing());
+  for (const MemberStatus& other : {having_served(60, 210, 6), having_served(50, 210, 9),
+                                    having_served(30, 110, 3), having_served(40, 201, 4)}) {
+    EXPECT_THAT(at_once({other, running, running}).reason, HasSubstr("two histories: a against b and c"));
+    const MemberStatus later = with_three_lineages(holding(9, 2, 3));
+    EXPECT_THAT(at_once({later, later, other}).reason, HasSubstr("two histories: a and b against c"));
+  }
+  for (const MemberStatus& own :
+       {having_served(50, 999, 5), having_served(40, 200, 4), having_served(10, 5, 1)})
+    EXPECT_EQ(at_once({own, running, running}).action, kJoin);
+}
+
+TEST(DiskRule, AJoinerReadsItsDiskOnlyIfItHasMissedAGeneration) {
+  const MemberStatus running = with_three_lineages(writing());
+  EXPECT_EQ(at_once({MemberStatus{.lineage = 1, .served_name = 5}, running, running}).action, kJoin);
+  EXPECT_EQ(at_once({MemberStatus{.lineage = 1, .served_name = 4}, running, running}).action, kSurvey);
+}
+
+TEST(DiskRule, ADiskThatHoldsLessThanTheLogNotedCountsAsLost) {
+  MemberStatus best = among(0b111);
+  best.position->head = 50;
+  MemberStatus behind = among(0b111);
+  behind.position->head = 40;
+  best.traces.held = {49, 40, 49};
+  EXPECT_EQ(at_once({best, behind, emptied()}).action, kSeed);
+  best.traces.held = {49, 41, 49};
+  EXPECT_THAT(at_once({best, behind, emptied()}).reason,
+              HasSubstr("b and c have lost their logs or hold old"));
+  EXPECT_EQ(at_once({best, behind, behind}).action, kWait);
+  EXPECT_EQ(at_once({best, behind, best}).action, kSeed);
+}
+
+TEST(DiskRule, NoLogGoesOnThatLacksAVersionWhichHasAired) {
+  MemberStatus listener = among(0b111);
+  listener.position->branch = 50;
+  listener.position->head = 7;
+  listener.aired = {{1, 50}, 7};
+  EXPECT_EQ(at_once({listener, among(0b111), emptied()}).action, kSeed);
+  listener.aired.version = 8;
+  EXPECT_THAT(at_once({listener, among(0b111), emptied()}).reason, HasSubstr("a heard later versions"));
+}
+
+// The copy was taken while b was off. A power cut that spoils one disk looks the same, and needs no operator.
+TEST(DiskRule, OneRestartedVoterOfTwoIsNotTrustedBesideAnEmptyOne) {
+  MemberStatus copy = among(0b101);
+  copy.position->head = 9;
+  expect_failure("starting generation", [&] {
+    const Decision decision = at_once({copy, among(0b111), emptied()});
     EXPECT_EQ(decision.action, kWait) << decision.reason;
   });
+}
+
+TEST(DiskRule, ThreeOfFiveWaitIfAnOldCopyAmongThemCouldHideAWrite) {
+  const MemberStatus restarted = among(0b11111);
+  EXPECT_THAT(at_once({restarted, restarted, restarted, emptied(), emptied()}).reason,
+              HasSubstr("`kestrel replace d e --confirm-off`"));
+  const MemberStatus voter = among(0b00111);
+  EXPECT_EQ(at_once({voter, voter, voter, emptied(), emptied()}).action, kSeed);
+  EXPECT_THAT(at_once({voter, voter, emptied(), kSilent, kSilent}).reason, HasSubstr("Start d and e"));
 }
 
 TEST(DiskRule, APermitIsNotLentByADiskThatCouldNotNoteIt) {
@@ -139,7 +202,10 @@ TEST(DiskRule, ASurvivorIsSureOfEveryUpdateOnlyIfTheOtherSiteWasNoQuorum) {
     survivor.list.servers.resize(3);
     return loss_without_the_silent({kSilent, kSilent, survivor}, 0b100);
   };
-  EXPECT_EQ(loss(among(0b101)), Loss::kNone);
+  MemberStatus unbroken = among(0b101);
+  unbroken.unbroken = true;
+  EXPECT_EQ(loss(unbroken), Loss::kNone);
+  EXPECT_EQ(loss(among(0b101)), Loss::kIfAlone);
   EXPECT_EQ(loss(among(0b111)), Loss::kIfAlone);
   EXPECT_EQ(loss(among(0b101, 0b100)), Loss::kIfAlone);
   EXPECT_EQ(loss(among({})), Loss::kIfAlone);
@@ -196,6 +262,43 @@ TEST(DiskRule, ThreeOfFourVotersGoOnThoughTheFifthServerIsSilentToo) {
   expect_failure("waiting for d, e to answer", [&] {
     const Decision decision = at_once({unbroken, unbroken, restarted, kSilent, kSilent});
     EXPECT_EQ(decision.action, kSeed) << decision.reason;
+  });
+}
+
+// The move has taken a off the voters, and its new machine has yet to vote.
+TEST(DiskRule, TwoOfThreeGoOnWhenOneOfThemHasJustMoved) {
+  MemberStatus survivor = failing();
+  survivor.voters = among(0b110).voters;
+  expect_failure("waiting for b to answer", [&] {
+    const Decision decision = in_the_end({emptied(), kSilent, survivor}, 2);
+    EXPECT_NE(decision.action, kWait) << decision.reason;
+  });
+}
+
+TEST(DiskRule, ASeedThatFailedBesideASilentServerIsTriedAgain) {
+  MemberStatus promised = among(0b01111);
+  promised.promise.generation = 2;
+  expect_failure("waiting for e to answer", [&] {
+    const Decision decision = at_once({promised, promised, promised, promised, kSilent});
+    EXPECT_EQ(decision.action, kSeed) << decision.reason;
+  });
+}
+
+TEST(DiskRule, ASurvivorGoesOnAfterARestart) {
+  expect_failure("waiting for a, b to answer", [] {
+    const Decision decision = at_once({kSilent, kSilent, among(0b100)}, 2);
+    EXPECT_EQ(decision.action, kSeed) << decision.reason;
+  });
+}
+
+TEST(DiskRule, AServerFollowsARestoreThoughOneThatItReachedHasANewDisk) {
+  MemberStatus renewed = writing();
+  renewed.lineage = 9;
+  MemberStatus reached = renewed;
+  reached.reached = 9;
+  expect_failure("two histories", [&] {
+    const Decision decision = at_once({among(0b111), reached, renewed});
+    EXPECT_EQ(decision.action, kJoin) << decision.reason;
   });
 }
 
@@ -485,7 +588,8 @@ TEST(DiskRule, OneLostLogIsAllowedForAndTwoAreNot) {
 
 TEST(DiskRule, TwoOfFiveMayBeLostUnlessTheyWereAQuorum) {
   const auto decide = [](const MemberStatus& kept) {
-    return at_once({kept, kept, kept, emptied(), emptied()}).action;
+    const MemberStatus excused{.phase = Phase::kSurveyed, .excused = true};
+    return at_once({kept, kept, kept, excused, excused}).action;
   };
   for (const ServerSet voters : {0b11111, 0b11011, 0b00111, 0b01011, 0b01001, 0b00001})
     EXPECT_EQ(decide(among(voters)), kSeed) << voters;

@@ -11,6 +11,7 @@
 
 #include "base/os/checked_file.h"
 #include "base/os/clock.h"
+#include "base/os/file.h"
 #include "server/cluster/permit.h"
 
 namespace kestrel::cluster {
@@ -25,9 +26,11 @@ constexpr os::FileFormat kPromiseFormat{"log promise", 1};
 constexpr std::size_t kPromiseBytes = 20;
 constexpr std::string_view kPermitName = "permit";
 constexpr std::string_view kSpentPermitName = "spent-permit";
+constexpr std::string_view kOvertakenPermitName = "overtaken-permit";
 constexpr std::string_view kPromiseName = "promise";
 constexpr std::string_view kMemberPrefix = "etcd-";
 constexpr std::string_view kSitePrefix = "site-";
+constexpr std::string_view kNamePrefix = "name-";
 /// A member outlives its server by a moment.
 constexpr Duration kLockPatience = std::chrono::seconds(3);
 
@@ -70,6 +73,12 @@ std::optional<Permit> read_permit_file(const fs::path& log_folder, std::string_v
   });
 }
 
+/// Call before an unspent permit goes. Its checkpoint stays, and must not pass for one that was served.
+void note_overtaken_permit(const fs::path& log_folder) {
+  if (permitted_lineage(log_folder) > kFirstLineage && !exists(log_folder / kOvertakenPermitName))
+    os::write_file(log_folder / kOvertakenPermitName, os::read_file(log_folder / kPermitName));
+}
+
 std::optional<Promise> read_promise_file(const fs::path& log_folder) {
   return read_if_sound<Promise>(log_folder / kPromiseName, kPromiseFormat,
                                 [](Reader& in, std::uint32_t /*format*/) {
@@ -92,24 +101,27 @@ os::Descriptor claim(const fs::path& folder) {
   }
 }
 
+/// A member's folder is marked once its log has opened, which saves reading that log at each start.
+std::optional<std::uint64_t> mark_of(const fs::path& member, std::string_view prefix) {
+  for (const auto& item : fs::directory_iterator(member)) {
+    const std::string name = item.path().filename();
+    if (name.starts_with(prefix)) return std::strtoull(name.c_str() + prefix.size(), nullptr, 10);
+  }
+  return std::nullopt;
+}
+
+std::optional<Lineage> marked_origin(const fs::path& member) { return mark_of(member, kSitePrefix); }
+
 std::optional<StoredLog> read_member(const fs::path& folder, LogFolder::Accept accept,
                                      const LogFolder::Visit& visit_refused = nullptr) {
   try {
     StoredLog log = read_stored_log(folder);
+    log.opened = marked_origin(folder).has_value();
     if (log.damage.empty() || accept == LogFolder::Accept::kDamagedToo) return log;
     spdlog::warn("log: {} is damaged: {}", folder.string(), log.damage);
     if (visit_refused) visit_refused(log);
   } catch (const std::runtime_error& error) {
     spdlog::warn("log: {} holds no whole log: {}", folder.string(), error.what());
-  }
-  return std::nullopt;
-}
-
-/// A member's folder names its origin once its log has opened, which saves reading that log at each start.
-std::optional<Lineage> marked_origin(const fs::path& member) {
-  for (const auto& item : fs::directory_iterator(member)) {
-    const std::string name = item.path().filename();
-    if (name.starts_with(kSitePrefix)) return std::strtoull(name.c_str() + kSitePrefix.size(), nullptr, 10);
   }
   return std::nullopt;
 }
@@ -154,6 +166,7 @@ void permit_new_log(const fs::path& log_folder, Lineage lineage, Version version
   Writer out(bytes);
   out.varint(recipients.size());
   for (const std::string& name : recipients) out.text(name);
+  note_overtaken_permit(log_folder);
   os::write_checked_file(log_folder / kPermitName, kPermitFormat, bytes);
 }
 
@@ -196,6 +209,17 @@ ServerSet LogFolder::recipients_of_permit(const config::ServerList& list) const 
 
 Lineage LogFolder::last_permitted() const {
   return std::max(permitted_lineage(), read_permit_file(path_, kSpentPermitName).value_or(Permit()).lineage);
+}
+
+Lineage LogFolder::first_unspent() const {
+  const std::optional<Permit> overtaken = read_permit_file(path_, kOvertakenPermitName);
+  return overtaken ? overtaken->lineage : permitted_lineage();
+}
+
+LineageName LogFolder::served_name() const {
+  LineageName name = 0;
+  for (const fs::path& folder : member_folders()) name = mark_of(folder, kNamePrefix).value_or(name);
+  return name;
 }
 
 Lineage LogFolder::highest_origin() const {
@@ -295,18 +319,22 @@ fs::path LogFolder::make_member_folder() {
   return folder;
 }
 
-void LogFolder::keep_only(const fs::path& member_folder, Lineage site) {
+void LogFolder::keep_only(const fs::path& member_folder, Lineage site, LineageName name) {
   const std::ofstream mark(member_folder / fmt::format("{}{}", kSitePrefix, site));
+  const std::ofstream name_mark(member_folder / fmt::format("{}{}", kNamePrefix, name));
   // etcd syncs its files, but not every folder that names them.
   for (const char* part : {"member/snap", "member", "."}) os::sync_folder(member_folder / part);
   for (const fs::path& folder : member_folders()) {
     if (folder != member_folder) remove_all(folder);
   }
   if (permitted_lineage() == site) rename(path_ / kPermitName, path_ / kSpentPermitName);
-  drop_permit();
+  remove(path_ / kOvertakenPermitName);
+  remove(path_ / kPermitName);
+  os::sync_folder(path_);
 }
 
 void LogFolder::drop_permit() {
+  note_overtaken_permit(path_);
   remove(path_ / kPermitName);
   os::sync_folder(path_);
 }

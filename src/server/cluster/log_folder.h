@@ -30,8 +30,12 @@ class LogFolder {
   [[nodiscard]] ServerSet recipients_of_permit(const config::ServerList& list) const;
   /// The same, or else that of the last permit with which it began a history.
   [[nodiscard]] Lineage last_permitted() const;
+  /// Of the first permit that it has been given since a log last opened. Zero if there is none.
+  [[nodiscard]] Lineage first_unspent() const;
   /// Of its permit and of the logs that have opened. It reads no log. Zero if there are none.
   [[nodiscard]] Lineage highest_origin() const;
+  /// Of the last log that has opened. It reads no log. Zero if unknown.
+  [[nodiscard]] LineageName served_name() const;
   [[nodiscard]] std::optional<StoredLog> read_permit() const;
   void drop_permit();
   [[nodiscard]] Promise read_promise() const;
@@ -55,7 +59,7 @@ class LogFolder {
   /// First drops what failed attempts have left, apart from the best log of each site.
   std::filesystem::path make_member_folder();
   /// Call once that member holds the whole log. Spends the permit.
-  void keep_only(const std::filesystem::path& member_folder, Lineage site);
+  void keep_only(const std::filesystem::path& member_folder, Lineage site, LineageName name);
 
  private:
   void drop_failed_attempts();

@@ -1,5 +1,6 @@
 #include "server/cluster/logged_servers.h"
 
+#include "server/cluster/certificate_book.h"
 #include "server/cluster/servers_off.h"
 #include "server/etcd_log/member_reads.h"
 
@@ -9,13 +10,10 @@ namespace {
 constexpr std::string_view kServersKey = "servers";
 
 config::ServerList servers_among(const etcd_log::KeyValues& pairs) {
-  const auto found = pairs.find(kServersKey);
-  if (found == pairs.end()) return {};
-  etcd_log::EtcdTransaction sound;
-  etcd_log::require_checked(sound, kServersKey, found->second);
-  if (!etcd_log::would_succeed(sound.request(), pairs))
-    throw FormatError("the log's list of servers fails its checksum");
-  return config::decode_server_list(found->second);
+  if (!pairs.contains(kServersKey)) return {};
+  const std::optional<std::string> list = etcd_log::find_checked(pairs, kServersKey);
+  if (!list) throw FormatError("the log's list of servers fails its checksum");
+  return config::decode_server_list(*list);
 }
 
 etcd_log::EtcdTransaction writing_of(const config::ServerList& list) {
@@ -32,12 +30,14 @@ config::ServerList read_logged_servers(etcd_log::EtcdClient& member) {
 }
 
 bool commit_servers(etcd_log::EtcdClient& member, const config::ServerList& next, Duration timeout,
-                    const config::ServerList& present) {
+                    const config::ServerList& present, const std::string& serial) {
   const config::ServerList last = read_logged_servers(member);
   if (last.revision + 1 != next.revision) return last == next;
   etcd_log::EtcdTransaction change = writing_of(next);
   for (const config::ServerAddress& server : next.servers) {
-    if (!present.holds(server)) put_off(change, server.name);
+    if (present.holds(server)) continue;
+    put_off(change, server.name);
+    if (!serial.empty()) put_certificate(member, change, server, serial);
     if (!present.place_of(server.name)) put_unstarted(change, server.name);
   }
   if (last.revision == 0) {

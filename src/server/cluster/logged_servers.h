@@ -10,9 +10,10 @@ namespace kestrel::cluster {
 /// Empty if the list has never changed, or if the member does not answer. Throws FormatError.
 config::ServerList read_logged_servers(etcd_log::EtcdClient& member);
 /// Writes `next` only over the revision before it. Says whether the log is known to hold it. Those that
-/// have no such place in `present` are noted as off.
+/// have no such place in `present` are noted as off, and with the certificate of that `serial`, if there is
+/// one.
 bool commit_servers(etcd_log::EtcdClient& member, const config::ServerList& next, Duration timeout,
-                    const config::ServerList& present = {});
+                    const config::ServerList& present = {}, const std::string& serial = "");
 /// The list in a stopped member's log. Empty if it has none, or a damaged one.
 config::ServerList servers_in(const etcd_log::KeyValues& pairs);
 /// For a seed: gives its log that list, unless it has a sound one that is later.

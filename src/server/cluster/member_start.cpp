@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/os/clock.h"
+#include "server/cluster/logged_past.h"
 #include "server/cluster/logged_servers.h"
 #include "server/cluster/new_lineage.h"
 #include "server/cluster/servers_off.h"
@@ -139,6 +140,7 @@ std::unique_ptr<RunningMember> MemberStarter::seed(const MemberStatuses& statuse
   etcd_log::replay(confirmed_off.request(), log->pairs);
   // No disk can tell that it is an old copy, so every generation may fork the history.
   if (settings_.heard) {
+    end_lineage(log->state.head, log->pairs);
     branch(log->state, lineage_of_next_generation(log->state, settings_.heard(), middle_clock(statuses),
                                                   last_reading(*log, settings_)));
     spdlog::info("log: going on from version {} as lineage {}", log->position.head, log->state.head.lineage);

@@ -3,6 +3,7 @@
 
 #include <bitset>
 #include <optional>
+#include <set>
 #include <string>
 #include <tuple>
 #include <vector>
@@ -57,6 +58,8 @@ struct Traces {
   Checkpointed checkpointed;  ///< The newest.
   LineageRank heard;          ///< The latest that the server has heard on the air.
   ServerSet permitted;        ///< Those that were given the permit which it has yet to spend.
+  Landmark served;            ///< The last in a log that has opened here.
+  std::array<Version, config::kMostServers> held{};  ///< By each server's disk, as its best log has noted.
 };
 
 enum class Phase : std::uint8_t {
@@ -115,7 +118,12 @@ struct MemberStatus {
   Version trimmed = 0;             ///< While it writes: its log has the entries after this one.
   bool stopping = false;           ///< It is about to stop, and could not join again beside a silent voter.
   bool slow_link = false;          ///< Its link has held up a copy of the log, and it has not voted since.
-  std::vector<std::string> servers_off;      ///< While it writes: as its log has them.
+  std::vector<std::string> servers_off;  ///< While it writes: as its log has them.
+  std::set<std::string> revoked;         ///< The serials of the certificates that it refuses.
+  Landmark aired;                        ///< The last that it has heard of, on the air or in a heartbeat.
+  LineageName served_name = 0;           ///< Of the last log that has opened on its disk.
+  /// While it votes, or once surveyed: the latest lineages of that log, with its own last.
+  std::vector<Ancestor> history;
   std::optional<std::size_t> heard_through;  ///< Not sent. The server that passed this on, across a cut link.
 };
 

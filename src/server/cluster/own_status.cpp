@@ -37,11 +37,13 @@ void OwnStatus::describe(const std::string& description) {
 void OwnStatus::stopped() {
   Lineage origin = 0;
   Lineage reached = 0;
+  LineageName served_name = 0;
   std::optional<StoredLog> permit;
   try {
     permit = folder_.read_permit();
     origin = folder_.highest_origin();
     reached = folder_.last_permitted();
+    served_name = folder_.served_name();
   } catch (const std::system_error& error) {
     spdlog::warn("log: {}", error.what());  // The member has stopped, whatever became of its disk.
   }
@@ -50,12 +52,24 @@ void OwnStatus::stopped() {
   status_ = {.stop = etcd_log::unique_number(),
              .description = status_.description,
              .list = status_.list,
-             .list_stored = status_.list_stored};
+             .list_stored = status_.list_stored,
+             .aired = status_.aired,
+             .served_name = served_name};
   status_.lineage = origin;
   status_.reached = reached;
   status_.restored = permit && permit->position.generation == 0 && permit->position.lineage == origin &&
                      origin != kFirstLineage;
   keeper_.try_disk();
+}
+
+void OwnStatus::note_aired(const Landmark& aired) {
+  const std::scoped_lock lock(mutex_);
+  status_.aired = std::max(status_.aired, aired);
+}
+
+void OwnStatus::note_history(std::vector<Ancestor> history) {
+  const std::scoped_lock lock(mutex_);
+  status_.history = std::move(history);
 }
 
 void OwnStatus::surveyed(const std::optional<LogPosition>& position, const Voters& voters,

@@ -27,6 +27,10 @@ class OwnStatus {
   /// Logs each change.
   void describe(const std::string& description);
   void stopped();
+  /// Keeps the later.
+  void note_aired(const Landmark& aired);
+  /// Call just before surveyed() or voting().
+  void note_history(std::vector<Ancestor> history);
   /// `origin` is the highest of its logs, damaged ones included.
   void surveyed(const std::optional<LogPosition>& position, const Voters& voters = {},
                 const Traces& traces = {}, Lineage origin = 0, const config::ServerList& logged_list = {});

@@ -14,6 +14,7 @@ struct RestoreOrder {
   config::ServerList servers;  ///< The latest list that the command found, with those that are left out.
   /// If the state was read from stopped logs: a server obeys only while it is in one of these stops.
   std::vector<std::uint64_t> stops;
+  std::set<std::string> revoked;  ///< The certificates that the restored state knows to be.
 };
 
 }  // namespace kestrel::cluster

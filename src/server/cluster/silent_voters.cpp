@@ -18,7 +18,8 @@ std::optional<std::size_t> SilentVoters::choose(const MemberStatuses& statuses, 
     const bool idle = voters[server] && (!status || status->phase < Phase::kStarting);
     std::optional<Instant>& since = idle_since_.at(server);
     since = idle ? std::optional(since.value_or(now)) : std::nullopt;
-    const Duration patience = keeps_spare && !status && !halted[server] ? kLastSparePatience : kPatience;
+    Duration patience = keeps_spare && !status && !halted[server] ? kLastSparePatience : kPatience;
+    if (!status && halted[server] && statuses.size() == config::kFewestServers) patience = kHaltedPatience;
     if (since && now - *since >= patience && !chosen) chosen = server;
   }
   // A silent server's member may be running, and may be what gives the log its quorum.

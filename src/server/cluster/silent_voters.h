@@ -16,6 +16,9 @@ class SilentVoters {
   /// For one of three voters that may only be paused or cut off. The two that are left could bear no failure
   /// until it had joined again, while a voter is of use as soon as it is back.
   static constexpr Duration kLastSparePatience = std::chrono::seconds(30);
+  /// For one of three servers that is known not to work. Its member never votes again, and until it has been
+  /// removed the feed bears no restart.
+  static constexpr Duration kHaltedPatience = std::chrono::milliseconds(200);
 
   /// `statuses` were asked for at `now`, and hold the leader's own. `halted` are silent, and known not to
   /// work.

@@ -38,6 +38,13 @@ TEST(SilentVoters, OneOfThreeKeepsItsVoteThroughAPause) {
   EXPECT_TRUE(goes_soon({writer(), writer(), writer(), {}, {}}, 0b1111));
 }
 
+TEST(SilentVoters, OneOfThreeWhosePortIsClosedGoesAtTheNextRollCall) {
+  SilentVoters rule;
+  const MemberStatuses statuses{writer(), writer(), {}};
+  EXPECT_FALSE(rule.choose(statuses, 0b111, kFirstRollCall, 0b100));
+  EXPECT_EQ(rule.choose(statuses, 0b111, kFirstRollCall + std::chrono::milliseconds(250), 0b100), 2);
+}
+
 TEST(SilentVoters, IncludeOneWhoseMemberHasStoppedButNoneWhoseMemberRuns) {
   for (const Phase phase : {Phase::kStopped, Phase::kSurveyed, Phase::kStarting, Phase::kVoting}) {
     EXPECT_EQ(chosen_in_the_end({writer(), writer(), MemberStatus{.phase = phase}}, 0b111).has_value(),

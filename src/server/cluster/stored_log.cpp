@@ -19,14 +19,13 @@ etcdserverpb::TxnRequest transaction_of(const WalContents::Entry& entry) {
                                                 : etcdserverpb::TxnRequest();
 }
 
-void replay_entries(WalContents& wal, AppliedPairs& applied) {
+void replay_entries(const WalContents& wal, std::uint64_t last, AppliedPairs& applied) {
   for (const WalContents::Entry& entry : wal.entries) {
     if (entry.index <= applied.index) continue;
-    if (entry.index != applied.index + 1) break;
+    if (entry.index != applied.index + 1 || entry.index > last) break;
     etcd_log::replay(transaction_of(entry), applied.pairs);
     applied.index = entry.index;
   }
-  if (applied.index < wal.last_index) wal.damage = fmt::format("raft entry {} is missing", applied.index + 1);
 }
 
 /// Moves the head on through the sound entries, and throws unless they are those that the state names.
@@ -95,7 +94,10 @@ StoredLog read_stored_log(const std::filesystem::path& member_folder) {
   // A leader's snapshot is saved under its index, then noted in the write-ahead log, then renamed.
   const std::filesystem::path received = snapshots / fmt::format("{:016x}.snap.db", wal.snapshot_index);
   if (wal.snapshot_index > applied.index && exists(received)) applied = read_database(received);
-  replay_entries(wal, applied);
+  replay_entries(wal, wal.committed_index, applied);
+  const std::string committed = etcd_log::find_checked(applied.pairs, etcd_log::kHeadKey).value_or("0");
+  replay_entries(wal, UINT64_MAX, applied);
+  if (applied.index < wal.last_index) wal.damage = fmt::format("raft entry {} is missing", applied.index + 1);
 
   const auto voters = read_snapshot_voters(snapshots, wal);
   const etcd_log::LogState state = etcd_log::read_unchecked_state(applied.pairs);
@@ -109,7 +111,8 @@ StoredLog read_stored_log(const std::filesystem::path& member_folder) {
                 state,
                 std::move(applied.pairs),
                 wal.damage,
-                voters ? read_members(applied.members, *voters, wal) : StoredMembers()};
+                voters ? read_members(applied.members, *voters, wal) : StoredMembers(),
+                std::strtoull(committed.c_str(), nullptr, 10)};
   for (const auto& [key, value] : log.pairs) log.position.bytes += key.size() + value.size();
   check_database(log, wal);
   return log;

@@ -16,6 +16,8 @@ struct StoredLog {
   etcd_log::KeyValues pairs;
   std::string damage;     ///< If set, the log is sound as far as `position.head`, but may have gone further.
   StoredMembers members;  ///< Empty if the disk cannot say who votes.
+  Version committed = 0;  ///< As far as the member knew.
+  bool opened = false;    ///< A majority had joined it. Only a LogFolder can tell.
 
   /// Gives nothing if the entry is not kept.
   [[nodiscard]] std::optional<Bytes> entry(Version version) const;

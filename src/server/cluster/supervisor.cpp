@@ -7,11 +7,13 @@
 
 #include "base/os/clock.h"
 #include "base/os/waits.h"
+#include "server/cluster/aired_note.h"
 #include "server/cluster/certificate_book.h"
 #include "server/cluster/clogged_links.h"
 #include "server/cluster/discards.h"
 #include "server/cluster/disk_rule.h"
 #include "server/cluster/list_keeper.h"
+#include "server/cluster/logged_past.h"
 #include "server/cluster/logged_servers.h"
 #include "server/cluster/member_start.h"
 #include "server/cluster/roll_call.h"
@@ -73,6 +75,7 @@ class Supervisor::Parts {
   OwnStatus& status() { return status_; }
   [[nodiscard]] bool is_displaced() const { return list_.is_displaced(); }
   [[nodiscard]] Serials revoked() const { return book_.revoked(); }
+  void note_shutdown() { shuts_down_ = true; }
 
  private:
   ClusterSettings with_book(ClusterSettings settings) const {
@@ -82,6 +85,7 @@ class Supervisor::Parts {
 
   void run(const std::stop_token& stop) {
     const std::stop_callback end_start(stop, [this] { stopping_.request_stop(); });
+    status_.note_aired(aired_.get());
     while (!stop.stop_requested() && !list_.is_displaced()) {
       Duration rest = kPauseAfterFailure;
       status_.begin_step();
@@ -91,6 +95,7 @@ class Supervisor::Parts {
         } else {
           check_disk();
         }
+        if (const MemberStatus own = status_.get(); !own.writes) aired_.raise(own.aired, os::local_now());
         act();
         const bool calm = open_ && status_.get().writes &&
                           (log_.commit_time() <= etcd_log::kSlowCommit || is_merely_distant());
@@ -103,7 +108,7 @@ class Supervisor::Parts {
     }
     if (member_) {
       if (open_) await_removal_of_silent_voter();
-      if (open_ && has_sites()) commit_off(*member_->client, own_name(), kProbeTimeout);
+      if (open_ && has_sites() && shuts_down_) commit_off(*member_->client, own_name(), kProbeTimeout);
       hand_over_leadership();
       vote_until_removed();
     }
@@ -176,6 +181,7 @@ class Supervisor::Parts {
   bool follow_list(const MemberStatuses& statuses) {
     for (const std::optional<MemberStatus>& other : statuses) {
       if (other) status_.hear_of(other->list);
+      if (other && other->writes && !member_) book_.hear_of(other->revoked);
     }
     const bool reads_log = open_ && status_.get().writes;
     if (!list_.follow(reads_log ? read_logged_servers(*member_->client) : status_.heard_list())) return false;
@@ -245,6 +251,8 @@ class Supervisor::Parts {
     };
     const auto trace = [&](const StoredLog& log) {
       origin = std::max(origin, log.position.lineage);
+      const LogPosition& at = log.position;
+      if (log.opened) traces.served = {{at.lineage, at.branch}, log.committed, at.name};
       if (forgetful) pass_over(log);
     };
     std::optional<StoredLog> best = folder_.best_log(LogFolder::Accept::kSoundOnly, trace, pass_over);
@@ -254,6 +262,8 @@ class Supervisor::Parts {
                           std::tie(best->position.lineage, best->position.generation);
     }));
     if (!best) return status_.surveyed({}, {}, traces, origin);
+    traces.held = held_in(best->pairs, settings_.list());
+    status_.note_history(history_in(best->pairs, best->state.head));
     status_.surveyed(best->position, voters_of(best->members, settings_), traces, origin,
                      servers_in(best->pairs));
   }
@@ -270,6 +280,8 @@ class Supervisor::Parts {
     const std::optional<etcd_log::LogState> state = etcd_log::read_sound_state(*member_->client);
     if (!state) throw std::runtime_error("the new member does not answer");
     head_ = state->head;
+    held_ = head_.version;
+    status_.note_history(read_history(*member_->client, head_));
     status_.voting(member_->client, *state, member_->etcd_minor);
     check_member();
   }
@@ -284,6 +296,7 @@ class Supervisor::Parts {
       return status_.failed_to_write(voters());
     }
     if (const auto state = etcd_log::read_sound_state(*member_->client)) {
+      held_ = state->head.version;
       status_.note_trimmed(state->trimmed);
       log_.note_trimmed(state->trimmed);
     }
@@ -335,6 +348,7 @@ class Supervisor::Parts {
       return;
     try {
       member_->process.refuse(revoked);
+      end_links(member_->process.id(), member_port());
     } catch (const std::system_error& error) {
       spdlog::warn("log: {}", error.what());
     }
@@ -368,9 +382,10 @@ class Supervisor::Parts {
   /// Says whether a write commits, and notes how long it took.
   bool probe() {
     if (quorum_gone_) return false;
-    probing_ = std::async(std::launch::async, [client = member_->client] {
+    probing_ = std::async(std::launch::async, [client = member_->client, name = own_name(), held = held_] {
       const Instant began = os::local_now();
-      return client->probe(kProbeTimeout) ? std::optional(os::local_now() - began) : std::nullopt;
+      return commit_held(*client, name, held, kProbeTimeout) ? std::optional(os::local_now() - began)
+                                                             : std::nullopt;
     });
     while (probing_.wait_for(kCalmInterval) != std::future_status::ready) {
       if (is_backlogged_again() && vain_offers_ == 0) yield_for_slow_link();
@@ -472,7 +487,7 @@ class Supervisor::Parts {
     keep_discards(settings_, folder_, member_->folder, head_);
     open_ = true;
     slot_.set(member_->client);
-    folder_.keep_only(member_->folder, head_.origin);
+    folder_.keep_only(member_->folder, head_.origin, head_.name);
   }
 
   void stop_member() {
@@ -503,6 +518,7 @@ class Supervisor::Parts {
 
   ClusterSettings settings_;  ///< For this thread alone, since its list changes.
   LogFolder folder_;
+  AiredNote aired_{folder_.path()};
   CertificateBook book_;
   PromiseKeeper keeper_;
   OwnStatus status_;
@@ -517,7 +533,9 @@ class Supervisor::Parts {
   etcd_log::EtcdLog log_;
   std::unique_ptr<RunningMember> member_;
   etcd_log::LogHead head_;  ///< Of the member's log, when it began to vote.
+  Version held_ = 0;        ///< The member has applied it, which etcd does only once its disk holds it.
   MemberStarter starter_;
+  std::atomic<bool> shuts_down_ = false;
   bool asks_through_others_ = false;
   bool seeding_ = false;      ///< The member began as a seeder.
   bool open_ = false;         ///< The server has been given the member.
@@ -553,6 +571,10 @@ etcd_log::ReplicatedLog& Supervisor::log() { return parts_->log(); }
 std::string Supervisor::describe() const { return parts_->describe(); }
 
 std::optional<RestoreOrder> Supervisor::ordered_restore() const { return parts_->ordered_restore(); }
+
+void Supervisor::note_aired(const Landmark& aired) { parts_->status().note_aired(aired); }
+
+void Supervisor::note_shutdown() { parts_->note_shutdown(); }
 
 bool Supervisor::must_leave() const { return parts_->status().must_leave(); }
 

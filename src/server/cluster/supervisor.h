@@ -38,6 +38,11 @@ class Supervisor {
   [[nodiscard]] bool has_heard_later_list() const;
   /// The certificates of the servers that have left.
   [[nodiscard]] Serials revoked() const;
+  /// Call with the last version that the server has heard of. No log that lacks it goes on unasked.
+  void note_aired(const Landmark& aired);
+  /// The server is being shut down in good order. Otherwise its end is a crash, and its site is not known to
+  /// be off.
+  void note_shutdown();
 
  private:
   class Parts;

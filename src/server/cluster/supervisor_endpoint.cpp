@@ -45,14 +45,15 @@ class Service final : public supervision::Supervision::Service {
 
   Status Ask(ServerContext* context, const Request* request, supervision::MemberStatus* reply) override {
     return answer(*request, [&] {
-      if (const Serials revoked = settings_.revoked();
-          !revoked.empty() && revoked.contains(serial_of_caller(*context->auth_context()))) {
+      const Serials revoked = settings_.revoked();
+      if (!revoked.empty() && revoked.contains(serial_of_caller(*context->auth_context()))) {
         *reply = write_status(for_former_server(status_.get()));
         return true;
       }
       status_.hear_of(config::decode_server_list(request->list()));
       MemberStatus status = status_.get();
       status.clogged = request->about_links() && status.writes && has_clogged_link(self_.etcd_peer_port);
+      status.revoked = revoked;
       *reply = write_status(status);
       return !status_.hangs();
     });
@@ -140,7 +141,9 @@ class Service final : public supervision::Supervision::Service {
              staging_.order({{request->lineage(), request->version()},
                              {request->left_out().begin(), request->left_out().end()},
                              {request->recipients().begin(), request->recipients().end()},
-                             config::decode_server_list(request->list())});
+                             config::decode_server_list(request->list()),
+                             {},
+                             {request->revoked().begin(), request->revoked().end()}});
     });
   }
 
@@ -175,7 +178,7 @@ class Service final : public supervision::Supervision::Service {
   Status ChangeServers(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
     return forward(*request, [&](etcd_log::EtcdClient& member) {
       return commit_servers(member, config::decode_server_list(request->list()), kMembershipTimeout,
-                            status_.get().list);
+                            status_.get().list, request->serial());
     });
   }
 

@@ -22,6 +22,36 @@ LogPosition read_position(const supervision::MemberStatus::Position& at) {
           at.head(),    at.branch(),     at.bytes(), at.name()};
 }
 
+Landmark read_landmark(const supervision::MemberStatus::Landmark& at) {
+  return {{at.origin(), at.lineage()}, at.version(), at.name()};
+}
+
+void write_landmark(const Landmark& landmark, supervision::MemberStatus::Landmark& at) {
+  at.set_origin(landmark.rank.origin);
+  at.set_lineage(landmark.rank.lineage);
+  at.set_version(landmark.version);
+  at.set_name(landmark.name);
+}
+
+void read_past(const supervision::MemberStatus& message, MemberStatus& status) {
+  status.traces.served = read_landmark(message.served());
+  std::copy_n(message.held().begin(), std::min<std::size_t>(message.held_size(), status.traces.held.size()),
+              status.traces.held.begin());
+  status.aired = read_landmark(message.aired());
+  status.served_name = message.served_name();
+  for (const auto& each : message.history())
+    status.history.push_back({each.lineage(), each.version(), each.name()});
+}
+
+void write_past(const MemberStatus& status, supervision::MemberStatus& message) {
+  write_landmark(status.traces.served, *message.mutable_served());
+  message.mutable_held()->Assign(status.traces.held.begin(), status.traces.held.end());
+  write_landmark(status.aired, *message.mutable_aired());
+  message.set_served_name(status.served_name);
+  for (const Ancestor& each : status.history)
+    write_landmark({{0, each.lineage}, each.last, each.name}, *message.add_history());
+}
+
 std::optional<MemberStatus> read_status(const supervision::MemberStatus& message) {
   if (message.phase() > static_cast<std::uint32_t>(Phase::kVoting)) return std::nullopt;
   MemberStatus status{
@@ -59,6 +89,8 @@ std::optional<MemberStatus> read_status(const supervision::MemberStatus& message
   status.unbroken = message.unbroken();
   status.reached = message.reached();
   status.restored = message.restored();
+  status.revoked = {message.revoked().begin(), message.revoked().end()};
+  read_past(message, status);
   if (message.has_position()) status.position = read_position(message.position());
   return status;
 }
@@ -112,6 +144,8 @@ supervision::MemberStatus write_status(const MemberStatus& status) {
   message.set_unbroken(status.unbroken);
   message.set_reached(status.reached);
   message.set_restored(status.restored);
+  message.mutable_revoked()->Assign(status.revoked.begin(), status.revoked.end());
+  write_past(status, message);
   message.set_description(status.description);
   if (status.position) write_position(*status.position, *message.mutable_position());
   return message;
@@ -317,9 +351,11 @@ bool SupervisorLinks::ask_to_leave(std::size_t server) {
   return etcd_log::call(*links_[server].stub, &Stub::Leave, links_[server].envelope, kAskTimeout).has_value();
 }
 
-bool SupervisorLinks::change_servers(std::size_t server, const config::ServerList& next) {
+bool SupervisorLinks::change_servers(std::size_t server, const config::ServerList& next,
+                                     const std::string& serial) {
   supervision::Request request = links_[server].envelope;
   request.set_list(config::encode_server_list(next));
+  request.set_serial(serial);
   return etcd_log::call(*links_[server].stub, &Stub::ChangeServers, request, kChangeTimeout).has_value();
 }
 
@@ -328,6 +364,7 @@ bool SupervisorLinks::order_restore(std::size_t server, const RestoreOrder& orde
   request.mutable_left_out()->Assign(order.left_out.begin(), order.left_out.end());
   request.mutable_recipients()->Assign(order.recipients.begin(), order.recipients.end());
   request.mutable_stops()->Assign(order.stops.begin(), order.stops.end());
+  request.mutable_revoked()->Assign(order.revoked.begin(), order.revoked.end());
   request.set_lineage(order.state.lineage);
   request.set_version(order.state.version);
   request.set_list(config::encode_server_list(order.servers));

@@ -61,7 +61,7 @@ class SupervisorLinks {
   bool order_restore(std::size_t server, const RestoreOrder& order);
   bool stand_down(std::size_t server);
   bool ask_to_leave(std::size_t server);
-  bool change_servers(std::size_t server, const config::ServerList& next);
+  bool change_servers(std::size_t server, const config::ServerList& next, const std::string& serial);
 
   std::optional<etcd::MemberListResponse> list_members(std::size_t server);
   /// How far the running log has come, without its term and index.

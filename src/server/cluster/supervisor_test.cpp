@@ -1,4 +1,5 @@
 #include "server/cluster/roster.h"
+#include "server/cluster/stored_log.h"
 #include "server/cluster/test_cluster.h"
 
 namespace kestrel::cluster {
@@ -210,6 +211,21 @@ TEST(Supervisor, TwoLostDisksOfFiveWaitForTheOperatorIfTheyWereAQuorum) {
   cluster.empty_disk(kB);
   cluster.start_all();
   EXPECT_TRUE(cluster.says(kC, "a and b have lost their logs"));
+}
+
+TEST(Supervisor, NotesThatItIsOffOnlyAtAShutdown) {
+  for (const bool shuts_down : {false, true}) {
+    const TestCluster cluster(1);
+    ClusterSettings settings = cluster.settings(0);
+    settings.members[0].site = "A";
+    permit_new_log(settings.folder, TestCluster::kLineage, 0);
+    {
+      Supervisor supervisor(settings);
+      ASSERT_TRUE(supervisor.log().write_marker(kTestPatience));
+      if (shuts_down) supervisor.note_shutdown();
+    }
+    EXPECT_EQ(read_stored_log(cluster.member_folder(0)).pairs.contains("off/a"), shuts_down);
+  }
 }
 
 TEST(Supervisor, RefusesAFolderThatIsInUse) {

@@ -97,6 +97,7 @@ void LeaderSession::begin(const failover::Append& order, std::span<const peers::
   const sequencer::FeedClock::Review& timing = draft.timing = clock_.review(
       clocks_in_touch(heartbeats, now), state_machine.controls().clocks, state_machine.time_floor(), now);
   refusing_ = timing.doubt.empty() ? order.refusal : timing.doubt;
+  entry.doubts_time = !timing.doubt.empty();
   // Only a lone server counts what it hears of its own air.
   const auto monitors = heartbeats.first(heartbeats.size() - (node_.config.servers.size() == 1 ? 0 : 1));
   KeyGate::Verdict keys = key_gate_.judge(state_machine.present_seats(), monitors, node_.transmitter);
@@ -191,7 +192,9 @@ void LeaderSession::name_silent_publishers(sequencer::Entry& entry) {
   const std::vector<std::string>& before = state_machine.silent_publishers();
   const publishers::PublisherTable& table =
       (entry.controls ? *entry.controls : state_machine.controls()).publishers;
-  wire::SilentList silent = state_machine.silence_after(entry).silent(table, state_machine.store().schema());
+  const publishers::Silence silence = state_machine.silence_after(entry);
+  wire::SilentList silent = silence.silent(table, state_machine.store().schema());
+  for (const auto& named : abandoned_.scopes(silence, table, state_machine.store())) silent.insert(named);
   if (table.revision == 0) {  // An upgrade has yet to enter the publishers.
     for (const std::string& name : before) silent.try_emplace(name);
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "format/wire/silent_list.h"
+#include "server/engine/abandoned_values.h"
 #include "server/engine/channel_split.h"
 #include "server/engine/key_gate.h"
 #include "server/engine/shared_parts.h"
@@ -80,6 +81,7 @@ class LeaderSession {
   std::vector<Changes> changes_;
   ChannelSplit split_;
   KeyGate key_gate_;
+  AbandonedValues abandoned_;
   /// While there is one, `sequencer_` belongs to it.
   std::optional<Job<sequencer::Proposal>> heavy_proposal_;
   std::shared_ptr<Loan> loan_ = std::make_shared<Loan>();

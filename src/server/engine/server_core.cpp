@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "server/broadcast/beacon_source.h"
+#include "server/broadcast/bookmark.h"
 
 namespace kestrel::engine {
 namespace {
@@ -50,6 +51,13 @@ Version heard_for_checkpoint(const sequencer::Entry& entry) {
     return std::pair(part.watermark.awaits_pages(), part.watermark.heard);
   };
   return std::ranges::min_element(entry.channels, {}, lag)->watermark.heard;
+}
+
+void forget_waits(sequencer::Entry& entry) {
+  for (sequencer::ChannelPart& part : entry.channels) {
+    if (!part.bookmark.empty())
+      part.bookmark = broadcast::Bookmark::read(part.bookmark).without_waits().write();
+  }
 }
 
 bool is_continued_by(const etcd_log::LogHead& log, const StateMachine& state) {
@@ -325,7 +333,7 @@ void ServerCore::handle(const sequencer::LogInbox::Delivered& delivered, Instant
   sequencer::Entry entry = sequencer::decode_entry(delivered.entry);
   if (!marker_.value().continues(entry.lineage, delivered.version))
     return part_from_log("the feed has a new lineage", now);
-  entry.lineage = marker_->lineage;
+  if (std::exchange(entry.lineage, marker_->lineage) != marker_->lineage) forget_waits(entry);
   if (delivered.version > marker_.value().version) clock_.observe(entry.commit, delivered.arrival);
   apply({.entry = std::move(entry), .bytes = delivered.entry.size(), .stage_began = now}, delivered.arrival);
 }

@@ -21,11 +21,25 @@ failover::ServerView view_of(const peers::Heartbeat& heartbeat) {
           .survey = heartbeat.survey};
 }
 
+/// They hear only what some destination carries, so they speak for a single one that has no witness.
+bool monitors_suffice(const settings::ServerConfig& config) {
+  const settings::AirConfig& air = config.air;
+  return air.destinations.size() + (air.multicast && air.terminals_on_group ? 1 : 0) <= 1 &&
+         std::ranges::none_of(config.witnesses, [](const auto& each) { return each.behind.has_value(); });
+}
+
+ByChannel<Version> delivered_by(const SharedParts& node, const uplink::Monitors::View& air) {
+  ByChannel<Version> versions = node.deliveries.delivered(air.lineage);
+  if (monitors_suffice(node.config))
+    std::ranges::transform(air.watermarks, versions.begin(), &sequencer::DeliveryWatermark::heard);
+  return versions;
+}
+
 uplink::Monitors::Listeners listeners_for(SharedParts& node) {
   const auto on_heard = [&node] {
     // A standby has a monitor of its own, and the next entry tells it whatever that has missed.
     node.peers.wakeup_for(node.node_status.get().broadcaster).notify();
-    node.release_receipts();
+    node.release_receipts(node.monitor.view());
   };
   return {on_heard, [&node](const wire::Block& block) { node.transmitter.overhear(block); }};
 }
@@ -61,22 +75,38 @@ void SharedParts::take_heartbeat(peers::Heartbeat heartbeat, Instant now) {
   if (std::ranges::count(other_servers(config), heartbeat.name) == 0)
     throw InputError("it knows no other server named " + in_quotes(heartbeat.name));
   highest_air.raise(heartbeat.highest_air);
+  if (heartbeat.highest_air.latest.lineage == heartbeat.lineage)
+    highest_air.note_version({heartbeat.highest_air.latest, heartbeat.saved});
   uplinks.take(heartbeat.survey, now);
   holders.heard(heartbeat.name, heartbeat.lineage, {heartbeat.applied, heartbeat.saved});
+  deliveries.merge(heartbeat.lineage, heartbeat.delivered);
   learn(heartbeat.lineage, heartbeat.watermarks);
   peers.receive(std::move(heartbeat), now);
 }
 
 void SharedParts::learn(Lineage lineage, const sequencer::Watermarks& watermarks) {
   monitor.merge(lineage, watermarks);
-  release_receipts();
+  release_receipts(monitor.view());
 }
 
-void SharedParts::release_receipts() {
-  uplink::Monitors::View air = monitor.view();
+void SharedParts::review_deliveries(const uplink::Deliveries::Vouch& vouch, Instant now) {
+  if (monitors_suffice(config)) return;
+  // The sending thread must not wait for the monitors' locks.
+  if (const auto heard = deliveries.review(vouch, now)) {
+    peers.wake_origins([](std::uint64_t) { return true; });
+    release_receipts({.lineage = heard->first, .watermarks = heard->second});
+  }
+}
+
+void SharedParts::release_receipts(uplink::Monitors::View air) {
   const Version safe = holders.claim(air.lineage).saved;
-  for (sequencer::DeliveryWatermark& watermark : air.watermarks)
+  deliveries.heard(air.lineage, air.watermarks);
+  const ByChannel<Version> delivered = delivered_by(*this, air);
+  for (const ChannelIndex channel : ChannelSet::every()) {
+    sequencer::DeliveryWatermark& watermark = air.watermarks[channel];
     watermark.heard = std::min(watermark.heard, safe);
+    watermark.heard = std::min(watermark.heard, delivered[channel]);
+  }
   forwarder.heard(air.lineage, air.watermarks);
 }
 
@@ -85,6 +115,7 @@ void SharedParts::note_applied(const sequencer::Entry& entry, const Gauges& gaug
                        {config.current_servers(), gauges.servers_off, gauges.unstarted_servers},
                        gauges.has_hole(), gauges.now);
   holders.written_by(entry.broadcaster);
+  deliveries.applied(entry.lineage, entry.commit.version, !entry.outcomes.empty());
   peers.wake_origins([&](std::uint64_t other) {
     return std::ranges::find(entry.outcomes, other, &sequencer::Outcome::origin) != entry.outcomes.end();
   });
@@ -119,7 +150,10 @@ peers::Heartbeat SharedParts::own_heartbeat(const Gauges& gauges) const {
           .applied = status.role >= failover::Role::kStandby ? claim.held : 0,
           .survey = uplinks.survey(status.asks_for_probes, gauges.now),
           .saved = claim.saved,
-          .origin = origin};
+          .origin = origin,
+          // A standby may have fewer destinations or witnesses, and cannot speak for the broadcaster's.
+          .delivered = status.role == failover::Role::kBroadcaster ? delivered_by(*this, air)
+                                                                   : deliveries.delivered(air.lineage)};
 }
 
 std::vector<peers::Heartbeat> SharedParts::heartbeats(const Gauges& gauges) const {

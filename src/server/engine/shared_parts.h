@@ -10,6 +10,7 @@
 #include "server/ingest/batch_forwarder.h"
 #include "server/ingest/leader_inbox.h"
 #include "server/uplink/awaited_report.h"
+#include "server/uplink/deliveries.h"
 #include "server/uplink/monitors.h"
 #include "server/uplink/uplink_watch.h"
 
@@ -41,8 +42,10 @@ struct SharedParts {
   void take_heartbeat(peers::Heartbeat heartbeat, Instant now);
   /// Takes in what another server has heard, and acknowledges the batches that waited for it.
   void learn(Lineage lineage, const sequencer::Watermarks& watermarks);
-  /// Acknowledges the batches that have been heard, and that are saved.
-  void release_receipts();
+  /// Takes in what this server's destinations vouch for, and tells whoever waits for that.
+  void review_deliveries(const uplink::Deliveries::Vouch& vouch, Instant now);
+  /// Acknowledges the batches that have been heard, delivered to every destination and saved.
+  void release_receipts(uplink::Monitors::View air);
   /// Tells the servers that have receipts in that entry that this one holds it.
   void note_applied(const sequencer::Entry& entry, const Gauges& gauges);
 
@@ -59,6 +62,7 @@ struct SharedParts {
   peers::Peers peers;
   const sequencer::OriginId origin;
   Holders holders{config.name};
+  uplink::Deliveries deliveries;
   PublisherAccess access;
   ingest::LeaderInbox leader_inbox;
   uplink::Transmitter transmitter;

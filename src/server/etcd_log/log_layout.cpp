@@ -35,21 +35,6 @@ std::string checksum_of(std::string_view key, std::string_view value) {
   return fmt::format("{:016x}", XXH3_64bits(text.data(), text.size()));
 }
 
-std::string spell_ancestors(const std::vector<Ancestor>& ancestors) {
-  std::string text;
-  for (const auto& [lineage, last, name, epoch] : ancestors)
-    text += fmt::format("{} {} {} {}\n", lineage, last, name, epoch);
-  return text;
-}
-
-std::vector<Ancestor> parse_ancestors(const std::string& text) {
-  std::vector<Ancestor> ancestors;
-  std::istringstream lines(text);
-  for (Ancestor each; lines >> each.lineage >> each.last >> each.name >> each.epoch;)
-    ancestors.push_back(each);
-  return ancestors;
-}
-
 EntryLabel read_label(Reader& in) {
   return {.epoch = in.bounded<Epoch>(), .digest = in.fixed<std::uint64_t>(), .pieces = in.bounded()};
 }
@@ -72,6 +57,29 @@ void put_checked(EtcdTransaction& transaction, std::string_view key, const std::
 
 void require_checked(EtcdTransaction& transaction, std::string_view key, const std::string& value) {
   transaction.require(key, value).require(checksum_key(key), checksum_of(key, value));
+}
+
+std::optional<std::string> find_checked(const KeyValues& pairs, std::string_view key) {
+  const auto value = pairs.find(key);
+  const auto checksum = pairs.find(checksum_key(key));
+  if (value == pairs.end() || checksum == pairs.end() || checksum->second != checksum_of(key, value->second))
+    return std::nullopt;
+  return value->second;
+}
+
+std::string spell_ancestors(const std::vector<Ancestor>& ancestors) {
+  std::string text;
+  for (const auto& [lineage, last, name, epoch] : ancestors)
+    text += fmt::format("{} {} {} {}\n", lineage, last, name, epoch);
+  return text;
+}
+
+std::vector<Ancestor> parse_ancestors(const std::string& text) {
+  std::vector<Ancestor> ancestors;
+  std::istringstream lines(text);
+  for (Ancestor each; lines >> each.lineage >> each.last >> each.name >> each.epoch;)
+    ancestors.push_back(each);
+  return ancestors;
 }
 
 LogState read_unchecked_state(const KeyValues& pairs) {

@@ -45,6 +45,11 @@ std::string refusal_key(Lineage lineage, Epoch epoch, Version head);
 /// etcd's database has no checksums, so each key of the state is written and compared along with one.
 void put_checked(EtcdTransaction& transaction, std::string_view key, const std::string& value);
 void require_checked(EtcdTransaction& transaction, std::string_view key, const std::string& value);
+/// Gives nothing if the key is missing or fails its checksum.
+std::optional<std::string> find_checked(const KeyValues& pairs, std::string_view key);
+
+std::string spell_ancestors(const std::vector<Ancestor>& ancestors);
+std::vector<Ancestor> parse_ancestors(const std::string& text);
 
 struct LogState {
   LogHead head;

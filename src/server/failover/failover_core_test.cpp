@@ -377,5 +377,32 @@ TEST_F(FailoverCoreFromCheckpoint, GivesUpWhatItCannotReplay) {
   EXPECT_EQ(commit(1ms).send_after[0], 500);
 }
 
+class DeafWitness : public FailoverCoreTest {
+ protected:
+  /// The monitors hear up to version 600, and only a standby can ask the witness.
+  std::optional<Version> replay_for_a_gap_after(Version last) {
+    take_over();
+    for (; version < 600; commit(1ms)) next_entry();
+    seen.self.reach = {.failing = {"east"}, .stranded = true, .unserved = ChannelSet::every()};
+    for (ServerView& peer : seen.peers) peer.reach = seen.self.reach;
+    seen.peers[0].reach.reports = {{.behind = "east", .gaps = {{0, last}}}};
+    for (; version < 1000; seen.watermarks[0].heard = 600) {
+      now = std::max(now, core.next_step());
+      if (const auto after = core.step(seen, now).send_after[0]) return after;
+      commit(1ms);
+    }
+    return std::nullopt;
+  }
+};
+
+TEST_F(DeafWitness, GetsAReplayThoughTheBroadcasterCannotAskIt) {
+  EXPECT_EQ(replay_for_a_gap_after(550), 550);
+}
+
+TEST_F(DeafWitness, SoDoesOneThatHadMissedHundredsOfVersions) {
+  const std::optional<Version> after = replay_for_a_gap_after(100);
+  expect_failure("left to the pages", [&] { EXPECT_EQ(after, 100) << "its gap is left to the pages"; });
+}
+
 }  // namespace
 }  // namespace kestrel::failover

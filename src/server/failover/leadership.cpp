@@ -144,8 +144,12 @@ std::string Leadership::judge_channels(const Observation& seen, Instant now, Eff
 
 void Leadership::replay_for_witnesses(const Observation& seen, Instant now, Effects& effects) {
   std::map<ChannelIndex, Version> gaps;
-  for (const WitnessReport& report : seen.self.reach.reports)
-    gaps.insert(report.gaps.begin(), report.gaps.end());
+  const auto add_gaps = [&](const ServerView& server) {
+    for (const WitnessReport& report : server.reach.reports)
+      gaps.insert(report.gaps.begin(), report.gaps.end());
+  };
+  add_gaps(seen.self);
+  std::ranges::for_each(seen.peers, add_gaps);
   for (const ChannelIndex channel : ChannelSet::first(links_.size())) {
     Probation& pause = witness_replays_[channel];
     if (!seen.self.reach.unserved.has(channel) || !goes_unheard(links_[channel], now)) {
@@ -206,6 +210,7 @@ std::string Leadership::refusal(const Observation& seen, ChannelIndex channel, I
     return "no monitor hears the air, and no destination that serves terminals can be reached";
   if (unheard) return "no monitor hears the air";
   if (seen.self.reach.unserved.has(channel)) return "no destination that serves terminals carries the air";
+  if (seen.self.reach.partly_served.has(channel)) return "one of the destinations does not carry the air";
   if (!seen.self.reach.objection.empty()) return seen.self.reach.objection;
   if (seen.watermarks[channel].awaits_pages())
     return "reports were given up, and not every page has aired again";

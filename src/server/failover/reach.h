@@ -18,8 +18,11 @@ struct WitnessReport {
   std::string behind;  ///< Empty for the feed as a whole, whose air is either read or ignored.
   ChannelSet read;
   ChannelSet unread;
-  /// The last version on each channel where one has a signal and a gap. Heartbeats leave this out.
+  /// The last version on each channel where one has a signal and a gap.
   std::map<ChannelIndex, Version> gaps;
+  /// The newest that one has read on each channel to which one listens, or zero.
+  std::map<ChannelIndex, Version> versions;
+  Lineage lineage = 0;  ///< Of those versions.
 
   bool operator==(const WitnessReport&) const = default;
 };
@@ -28,6 +31,7 @@ struct WitnessReport {
 struct Reach {
   std::vector<std::string> failing;
   std::vector<std::string> working;    ///< All the others.
+  std::vector<std::string> needed;     ///< Those of the failing ones that are not optional.
   std::vector<std::string> proven;     ///< A standby has just probed these, and they work.
   std::vector<std::string> repeating;  ///< These are relays that are repeating its air.
   bool stranded = false;               ///< No destination that serves terminals gets its packets.
@@ -36,6 +40,7 @@ struct Reach {
   std::vector<std::string> witnessed;  ///< Their witnesses have left it in no doubt.
   std::vector<WitnessReport> reports;  ///< At first hand, since hearsay that was passed on would never end.
   ChannelSet unserved;                 ///< No destination that serves terminals carries these.
+  ChannelSet partly_served;            ///< Some destination that must carry these does not.
   std::string objection;               ///< Why the witnesses let nothing be published, if they do.
   std::multimap<std::string, wire::FurtherRelays> further;  ///< The most that each relay is known to feed.
 
@@ -43,12 +48,16 @@ struct Reach {
   [[nodiscard]] bool lacks(const std::string& address) const {
     return !failing.empty() && std::ranges::count(working, address) == 0;
   }
-  /// Whether more terminals would hear this server than `other`. Each handover by this rule raises the number
-  /// of working destinations.
+  /// Whether more terminals would hear this server than `other`. Each handover by this rule lets publishing
+  /// resume, or raises the number of working destinations without stopping it.
   [[nodiscard]] bool exceeds(const Reach& other) const {
     const auto is_credible = [&](const std::string& address) {
       return !other.lacks(address) || std::ranges::count(proven, address) > 0;
     };
+    if (!needed.empty() && other.needed.empty()) return false;
+    const bool lists_as_many = working.size() + failing.size() >= other.working.size() + other.failing.size();
+    if (needed.empty() && !other.needed.empty() && !working.empty() && lists_as_many)
+      return std::ranges::all_of(working, is_credible);
     return !other.failing.empty() && std::ranges::count_if(working, is_credible) > std::ssize(other.working);
   }
   bool operator==(const Reach&) const = default;
@@ -56,7 +65,25 @@ struct Reach {
 
 inline constexpr std::array kAddressListsOfReach{&Reach::failing,   &Reach::working, &Reach::proven,
                                                  &Reach::repeating, &Reach::lossy,   &Reach::resting,
-                                                 &Reach::witnessed};
+                                                 &Reach::witnessed, &Reach::needed};
+
+inline void write_further_relays(Writer& out,
+                                 const std::multimap<std::string, wire::FurtherRelays>& further) {
+  out.varint(further.size());
+  for (const auto& [address, relays] : further) {
+    out.text(address);
+    relays.write(out);
+  }
+}
+
+inline std::multimap<std::string, wire::FurtherRelays> read_further_relays(Reader& in) {
+  std::multimap<std::string, wire::FurtherRelays> further;
+  for (auto left = in.bounded(in.remaining()); left > 0; --left) {
+    const std::string address(in.text());
+    further.emplace(address, wire::FurtherRelays::read(in));
+  }
+  return further;
+}
 
 inline void write_reach(Writer& out, const Reach& reach) {
   for (const auto list : kAddressListsOfReach) {
@@ -69,31 +96,43 @@ inline void write_reach(Writer& out, const Reach& reach) {
     out.text(report.behind);
     out.varint(report.read.bits());
     out.varint(report.unread.bits());
+    for (const auto* versions : {&report.gaps, &report.versions}) {
+      out.varint(versions->size());
+      for (const auto& [channel, version] : *versions) {
+        out.varint(channel);
+        out.varint(version);
+      }
+    }
+    out.varint(report.lineage);
   }
   out.varint(reach.unserved.bits());
+  out.varint(reach.partly_served.bits());
   out.text(reach.objection);
-  out.varint(reach.further.size());
-  for (const auto& [address, relays] : reach.further) {
-    out.text(address);
-    relays.write(out);
-  }
+  write_further_relays(out, reach.further);
 }
 
 inline Reach read_reach(Reader& in) {
   const auto channels = [&] { return ChannelSet::from_bits(in.bounded<std::uint16_t>()); };
+  const auto versions = [&] {
+    std::map<ChannelIndex, Version> all;
+    for (auto left = in.bounded(kMaxChannels); left > 0; --left) {
+      const auto channel = in.bounded<ChannelIndex>(kMaxChannels - 1);
+      all[channel] = in.varint();
+    }
+    return all;
+  };
   Reach reach;
   for (const auto list : kAddressListsOfReach) {
     for (auto left = in.bounded(in.remaining()); left > 0; --left) (reach.*list).emplace_back(in.text());
   }
   reach.stranded = in.bounded(1) == 1;
   for (auto left = in.bounded(in.remaining()); left > 0; --left)
-    reach.reports.push_back({std::string(in.text()), channels(), channels()});
+    reach.reports.push_back(
+        {std::string(in.text()), channels(), channels(), versions(), versions(), in.varint()});
   reach.unserved = channels();
+  reach.partly_served = channels();
   reach.objection = in.text();
-  for (auto left = in.bounded(in.remaining()); left > 0; --left) {
-    const std::string address(in.text());
-    reach.further.emplace(address, wire::FurtherRelays::read(in));
-  }
+  reach.further = read_further_relays(in);
   return reach;
 }
 

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "expected_failure.h"
+
 namespace kestrel::failover {
 namespace {
 
@@ -85,6 +87,11 @@ TEST_F(Uplinks, OneThatMayNotProbeIsJudgedByItsSitesDownlink) {
   seen.peers[0].survey.air_loss = 510;
   EXPECT_EQ(handovers_in(1500ms), 1);
   EXPECT_EQ(seen.self.name, "c");
+}
+
+TEST_F(Uplinks, OneThatLosesJustUnderATenthGivesWayToABetterOne) {
+  hear(90, true);
+  expect_failure("keeps the air", [&] { EXPECT_GT(handovers_in(10min), 0) << "it keeps the air"; });
 }
 
 }  // namespace

@@ -28,6 +28,7 @@ class ClosedConnection : public testing::Test {
     std::uint64_t stream;
     Instant open_until;
     bool closed = false;
+    std::optional<Opening> opening;
   };
   using Reply = std::shared_ptr<std::optional<Status>>;
 
@@ -49,12 +50,27 @@ class ClosedConnection : public testing::Test {
     return link;
   }
 
+  /// Its handshake is dated only to a tick, as at a server that is slow to accept it.
+  Link& connect_unseen(std::size_t server, Duration wall_error = {}) {
+    const Instant local = now + servers.at(server).clock_offset;
+    const Opening opening{local, local, FeedTime(now.time_since_epoch() + wall_error)};
+    Link& link = connect(server);
+    link.open_until -= 10ms;
+    link.opening = opening;
+    return link;
+  }
+  Reply write_and_close(Link& link, std::int64_t bid) {
+    link.closed = true;
+    return write(link, bid);
+  }
+
   /// `received` is when it reached the server's machine, if it has waited there since.
   Reply send(Link& link, Batch batch, std::optional<Instant> received = {}) {
     const Duration offset = link.server->clock_offset;
     batch.publisher = batch.publisher.empty() ? publisher : batch.publisher;
     batch.received = received.value_or(now) + offset;
     batch.open_until = link.open_until + offset;
+    batch.opening = link.opening;
     auto reply = std::make_shared<std::optional<Status>>();
     link.server->forwarder.submit(
         link.stream, std::move(batch),
@@ -75,8 +91,10 @@ class ClosedConnection : public testing::Test {
   /// About a version of a link that is full.
   Reply write_noise(Link& link) {
     Batch batch;
-    while (batch.commands.size() < 200)
-      batch.commands.push_back(set_bid(numbered_key(random() % 5000), static_cast<std::int64_t>(random())));
+    while (batch.commands.size() < 200) {
+      const auto bid = static_cast<std::int64_t>(random());
+      batch.commands.push_back(set_bid(numbered_key(random() % 5000), bid));
+    }
     return send(link, std::move(batch));
   }
 
@@ -102,6 +120,7 @@ class ClosedConnection : public testing::Test {
   void commit() {
     committed_at = now;
     sequencer::Proposal proposal = sequencer->proposal(store, retries, admission, now);
+    signs_of_life += proposal.signs_of_life.size();
     Changes changes;
     report_codec::decode_report(store.schema(), proposal.changes[0], changes);
     store.apply(changes);
@@ -152,6 +171,7 @@ class ClosedConnection : public testing::Test {
   bool follows_log = true;  ///< Of the server that takes over next.
   sequencer::Admission admission{100'000, 100'000};
   std::string publisher;
+  std::size_t signs_of_life = 0;
   Epoch epoch = 0;
   Instant now{1h};
   Instant committed_at;
@@ -542,14 +562,79 @@ TEST_F(ClosedConnection, WritesThatEachCloseTheirConnectionAtOnceAllCommitInOrde
   }
 }
 
-TEST_F(ClosedConnection, SoDoThoseThatRaceThroughTwoServers) {
-  for (const int bid : {1, 2}) {
-    Link& link = connect(bid);
-    write(link, bid);
-    link.closed = true;
+TEST_F(ClosedConnection, SoDoThoseThatOneServerIsSlowToAccept) {
+  std::vector<Reply> replies;
+  for (int bid = 1; bid <= 50; ++bid) {
+    replies.push_back(write_and_close(connect_unseen(1), bid));
+    pass(1ms);
   }
   pass(1s);
+  for (const Reply& reply : replies) EXPECT_EQ(*reply, Status::kAcknowledged);
+  EXPECT_EQ(bid(), Value(50));
+}
+
+TEST_F(ClosedConnection, AHandshakeThatMayBeDatedTooLateUndoesNoWrite) {
+  for (const bool is_pooled : {true, false}) {
+    Link& pooled = connect_unseen(1);
+    Link& old = connect_unseen(1);
+    old.opening.value().likely_open += 10ms;
+    is_pooled ? write(pooled, 3) : write_and_close(connect_unseen(1), 3);
+    write_and_close(old, 2);
+    pass(1s);
+    EXPECT_EQ(bid(), Value(3));
+  }
+}
+
+TEST_F(ClosedConnection, NorOneOfAnOlderConnectionThatAlsoClosesAtOnce) {
+  Link& pooled = connect_unseen(1);
+  Link& old = connect_unseen(1);
+  old.opening.value().likely_open += 10ms;
+  write_and_close(pooled, 3);
+  write_and_close(old, 2);
+  pass(1s);
+  expect_failure("older", [&] { EXPECT_NE(bid(), Value(2)) << "the older value stands"; });
+}
+
+TEST_F(ClosedConnection, WritesThatRaceThroughSeveralServersEndOnTheLast) {
+  std::int64_t last = 0;
+  for (int count = 2; count < 60; ++count, pass(101ms)) {
+    for (int at = 1; at <= count; ++at) {
+      write_and_close(connect_unseen(random() % 3), ++last);
+      if (at % 2 == 1) pass(1ms);
+    }
+    pass(100ms);
+    ASSERT_EQ(bid(), Value(last));
+  }
+}
+
+TEST_F(ClosedConnection, SoDoThoseThatAreCloserThanTheServersClocks) {
+  write_and_close(connect_unseen(1, 1ms), 1);
+  write_and_close(connect_unseen(2), 2);
+  pass(1s);
   expect_failure("older", [&] { EXPECT_NE(bid(), Value(1)) << "the older value stands"; });
+}
+
+TEST_F(ClosedConnection, NoWrongClockLetsARacingWriteUndoOneThatIsAcknowledged) {
+  Link& old = connect_unseen(2, 1s);
+  const Reply newer = write_and_close(connect_unseen(1), 3);
+  const Reply older = write_and_close(old, 2);
+  pass(1s);
+  EXPECT_NE(*newer, *older);
+}
+
+TEST_F(ClosedConnection, NorDoesOneOverruleAnOrderThatIsProved) {
+  for (int round = 0; round < 25; ++round, pass(188ms)) {
+    write_and_close(connect_unseen(1, 100ms), 1);
+    pass(13ms);
+    write_and_close(connect_unseen(2), 2);
+    pass(100ms);
+    ASSERT_EQ(bid(), Value(2));
+  }
+}
+
+TEST_F(ClosedConnection, AnEndlessRaceStillCommitsSomeWrites) {
+  for (int count = 1; count <= 1000; ++count, pass(1ms)) write_and_close(connect_unseen(count % 3), count);
+  EXPECT_GT(bid(), Value(600));
 }
 
 TEST_F(ClosedConnection, OpenOnesThatShareAKeyAreNeitherRefusedNorStarved) {
@@ -595,6 +680,24 @@ TEST(OriginClock, BoundsTheOtherClockWhateverIsLateOrSentTwice) {
   take(2000ms, 60s + 1ms, true);
   take(2002ms, 60s + 1ms, true);
   expect_within(2s, 62s + kOffset, 2ms);
+}
+
+TEST_F(ClosedConnection, AWriteThatNeverReachesTheBroadcasterIsRefused) {
+  servers[1].cut = true;
+  const Reply reply = write(connect(1), 1);
+  pass(10s);
+  ASSERT_TRUE(*reply);
+  expect_failure("unknown", [&] { EXPECT_NE(*reply, Status::kUnknown) << "its outcome is unknown"; });
+}
+
+using ForwardedPing = ClosedConnection;
+
+TEST_F(ForwardedPing, IsNoSignOfLifeIfItHasWaitedAtItsServer) {
+  for (const Duration waited : {500ms, 27'000ms}) {
+    send(connect(1), {.alive = true, .publisher_id = 7}, now - waited);
+    pass(100ms);
+    EXPECT_EQ(signs_of_life, 1);
+  }
 }
 
 struct Train : ClosedConnection {

@@ -88,7 +88,7 @@ void LoadState::declare_first_source(std::string name, std::string text) {
 }
 
 void LoadState::enter_first_records(std::size_t count, const std::function<Row(std::size_t)>& row_at,
-                                    FieldIndex mark, const ForEach& for_each, bool is_export) {
+                                    FieldIndex mark, const ForEach& for_each, SeriesId lister) {
   constexpr std::size_t kShares = 64;
   std::vector<std::pair<std::uint64_t, SeriesId>> entries(count);
   share_out(for_each, count, kShares, [&](std::size_t share) {
@@ -96,9 +96,9 @@ void LoadState::enter_first_records(std::size_t count, const std::function<Row(s
       const Row row = row_at(at);
       const auto* number = mark < row.size() ? std::get_if<std::int64_t>(&row[mark]) : nullptr;
       const Membership membership{.dropped = number == nullptr ? std::nullopt : day_of_mark(*number),
-                                  .is_spared = is_export};
+                                  .is_spared = lister == kExportSeries};
       entries[at] = {key_hash(std::get<std::string>(row.front())),
-                     is_export && !membership.dropped ? kExportSeries : membership.id()};
+                     membership.dropped ? membership.id() : lister};
     }
   });
   // Each then joins the end of its bucket.

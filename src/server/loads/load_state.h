@@ -67,11 +67,10 @@ struct LoadState {
 
   /// For a new feed: declares the source of its records, or enters one of them with its mark's value.
   void declare_first_source(std::string name, std::string text);
-  /// Several threads may ask for rows at once. `mark` is the field of their drop marks. An export has
-  /// the keys of every source and program, so its unmarked ones go to kExportSeries, and the others are
-  /// spared.
+  /// Several threads may ask for rows at once. `mark` is the field of their drop marks. The unmarked ones
+  /// go to `lister`. An export has the keys of every source and program, so its marked ones are spared.
   void enter_first_records(std::size_t count, const std::function<Row(std::size_t)>& row_at, FieldIndex mark,
-                           const ForEach& for_each, bool is_export = false);
+                           const ForEach& for_each, SeriesId lister = Membership().id());
 };
 
 void write_load_changes(Writer& out, const LoadChanges& changes);

@@ -17,8 +17,11 @@ struct Membership {
   /// Set if the feed has marked the key. Its grace counts from this day: that of the drop, or of a later
   /// write.
   std::optional<Day> dropped;
-  bool is_loaded = false;  ///< Files have had the key, so it is not simply another publisher's.
+  /// Loads have had the key, so it is not simply another publisher's. Of a drop: a load made it.
+  bool is_loaded = false;
   bool is_spared = false;  ///< The key may be somebody else's, so no absence deletes it.
+  bool is_rebuilt =
+      false;  ///< Only the file of a rebuild has had it, which may be an export that was cut down.
 
   /// None for a series.
   static std::optional<Membership> of(SeriesId id);

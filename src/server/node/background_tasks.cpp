@@ -22,6 +22,13 @@ Duration timeout_for(ByteView request, Duration last_call) {
          std::chrono::nanoseconds(200) * request.size();
 }
 
+/// A batch that is not offered can still be refused, while one that gets no answer has an unknown outcome.
+bool hears_broadcaster(NodeContext& node, Instant now) {
+  const std::string broadcaster = node.node_status.get().broadcaster;
+  return broadcaster == node.config.name ||
+         node.peers.last_heard(broadcaster) > now - sequencer::kHeartbeatLifetime;
+}
+
 void forward_batches(NodeContext& node, peers::PeerClients& peers, const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "kestrel-forward");
   Duration gathering{};
@@ -46,7 +53,8 @@ void forward_batches(NodeContext& node, peers::PeerClients& peers, const std::st
   using enum ingest::BatchForwarder::Forwarding;
   while (!stop.stop_requested()) {
     const Instant began = os::local_now();
-    const ingest::BatchForwarder::Forwarding done = node.forwarder.forward(deliver, began);
+    const ingest::BatchForwarder::Forwarding done =
+        hears_broadcaster(node, began) ? node.forwarder.forward(deliver, began) : kIdle;
     if (done == kDelivered) node.forwarder.answered_at(os::local_now());
     if (done == kIdle) node.forwarder.request_wakeup().wait(stop, sequencer::kHeartbeatInterval);
     if (done != kIdle)
@@ -104,7 +112,10 @@ void send_heartbeats(NodeContext& node, const std::string& name, peers::PeerClie
 }
 
 void save_what_was_heard(NodeContext& node, const std::stop_token& stop) {
-  for (; !stop.stop_requested(); os::pause(stop, sequencer::kHeartbeatLifetime)) node.highest_air.save();
+  for (; !stop.stop_requested(); os::pause(stop, sequencer::kHeartbeatLifetime)) {
+    node.highest_air.save();
+    node.sending.save_known_relays(node.warnings);
+  }
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include "base/os/clock.h"
 #include "base/os/file.h"
 #include "base/os/thread_pool.h"
+#include "server/cluster/certificate_notes.h"
 #include "server/node/background_priority.h"
 
 namespace kestrel::node {
@@ -98,6 +99,7 @@ void Checkpointer::write(checkpoint::Snapshot snapshot) {
     keep_only_held(file.lineage);
     if (const config::ServerList list = config_.committed_list(); list.revision > 0)
       snapshot.servers = config::encode_server_list(list);
+    snapshot.revoked = cluster::CertificateNotes::read(config_.certificates_file()).revoked();
     const Instant began = os::local_now();
     const unsigned helpers = helpers_for(snapshot);
     os::ThreadPool pool("kestrel-save", helpers);

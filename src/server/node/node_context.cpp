@@ -69,10 +69,16 @@ NodeContext::NodeContext(const settings::ServerConfig& settings, etcd_log::Repli
       log(replicated_log),
       trimmer(log, trimmed),
       checkpoints(config, warnings, for_each),
+      witnesses(config.witnesses,
+                [this] {
+                  return node_status.role() == failover::Role::kBroadcaster ? deliveries.last_with_receipts()
+                                                                            : 0;
+                }),
       sending(config, transmitter, uplinks, peers, warnings,
-              [this] {
-                return status::witness_reports(witnesses.testimonies(), node_status.get(), os::local_now());
-              }),
+              {[this] {
+                 return status::witness_reports(witnesses.testimonies(), node_status.get(), os::local_now());
+               },
+               std::bind_front(&SharedParts::review_deliveries, this)}),
       listening(config.air.monitor, monitor, uplinks, awaited_report) {}
 
 void NodeContext::put_versions_first() const {
@@ -100,15 +106,16 @@ engine::Gauges NodeContext::gauges() const {
   return gauges;
 }
 
-bool NodeContext::catch_up() const {
+std::optional<etcd_log::LogHead> NodeContext::catch_up() const {
   constexpr Duration kTimeout = std::chrono::seconds(2);
   if (const failover::NodeStatus now = node_status.get();
       now.role < failover::Role::kStandby || !now.barred.empty())
-    return false;
+    return std::nullopt;
   const std::optional<etcd_log::LogHead> head = log.write_marker(kTimeout);
-  return head && node_status.wait_for(kTimeout, [&](const failover::NodeStatus& now) {
+  const bool has_it = head && node_status.wait_for(kTimeout, [&](const failover::NodeStatus& now) {
     return now.lineage == head->lineage && now.version >= head->version;
   });
+  return has_it ? head : std::nullopt;
 }
 
 }  // namespace kestrel::node

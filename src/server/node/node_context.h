@@ -39,14 +39,14 @@ struct NodeContext : Lender, engine::SharedParts {
   void put_versions_first() const;
   [[nodiscard]] engine::Gauges gauges() const;
   /// Blocks briefly. Says whether the state machine now holds everything that was committed before the call.
-  [[nodiscard]] bool catch_up() const;
+  [[nodiscard]] std::optional<etcd_log::LogHead> catch_up() const;
 
   etcd_log::ReplicatedLog& log;
   std::atomic<Instant> changes_held_until;
   std::atomic<Version> trimmed = 0;  ///< How far this server has trimmed the log.
   etcd_log::LogTrimmer trimmer;
   Checkpointer checkpoints;
-  status::Witnesses witnesses{config.witnesses};
+  status::Witnesses witnesses;
   uplink::SendingThread sending;
   uplink::ListeningThread listening;
 };

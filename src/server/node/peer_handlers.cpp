@@ -78,8 +78,10 @@ Bytes hold_changes(NodeContext& node, Reader arguments) {
   return bytes;
 }
 
-void await_saved(const NodeContext& node) {
-  if (!node.catch_up()) throw InputError("it is not caught up");
+/// Gives the origin of the history for which it vouches.
+Bytes await_saved(const NodeContext& node) {
+  const std::optional<etcd_log::LogHead> head = node.catch_up();
+  if (!head) throw InputError("it is not caught up");
   if (os::local_now() < node.changes_held_until.load()) throw InputError("a restore is under way");
   const failover::NodeStatus wanted = node.node_status.get();
   const Instant deadline = os::local_now() + sequencer::kHoldLimit;
@@ -89,6 +91,9 @@ void await_saved(const NodeContext& node) {
     if (os::local_now() > deadline) throw InputError("too few servers hold the latest updates");
     os::sleep_until(os::local_now() + sequencer::kHeartbeatInterval / 10);
   }
+  Bytes origin;
+  Writer(origin).varint(head->origin);
+  return origin;
 }
 
 Bytes present_schema(const NodeContext& node) {
@@ -206,8 +211,7 @@ peers::PeerServer::Handlers peer_handlers_of(NodeContext& node, std::function<st
         change_seats(node, arguments);
         return {};
       case peers::PeerRequest::kAwaitSaved:
-        await_saved(node);
-        return {};
+        return await_saved(node);
     }
     throw InputError("this release does not know that request");
   };

@@ -4,6 +4,7 @@
 
 #include "base/os/clock.h"
 #include "base/os/file.h"
+#include "base/record/text.h"
 #include "server/cluster/supervisor.h"
 #include "server/node/background_tasks.h"
 #include "server/node/engine.h"
@@ -47,6 +48,7 @@ cluster::ClusterSettings supervisor_settings(const settings::ServerConfig& confi
   };
   if (!config.only_site_left) settings.list_file = config.server_list_file();
   settings.list_changed = [&config](const config::ServerList& list) { config.directory->set(list); };
+  settings.certificates_file = config.certificates_file();
   settings.discard_folder = uplink::discard_folder(config);
   settings.heard_file = uplink::highest_air_file(config);
   settings.staging_file = checkpoint::staged_path(config.checkpoint_folder());
@@ -96,8 +98,13 @@ struct Server::Parts {
   status::Report report() {
     status::Report own = own_report(node, supervisor.describe(), resp_server.counters());
     own["latent_faults"] = latent_faults.list();
+    const std::shared_ptr<const Schema> schema = node.state_machine.schema();
     const std::scoped_lock lock(air_mutex);
-    own["shared_settings"] = settings::shared_settings_of(config, air_settings);
+    if (const auto name =
+            schema ? settings::unknown_channel(latest_air.settings, schema->channels) : std::nullopt)
+      own["latent_faults"].push_back("has settings under [air] for " + in_quotes(*name) +
+                                     ", which is no channel");
+    own["shared_settings"] = settings::shared_settings_of(config, latest_air);
     own["planned_settings"] = planned_settings;
     return own;
   }
@@ -120,9 +127,8 @@ struct Server::Parts {
   settings::ServerConfig config;
   Recall recall;
   settings::FixedSettings fixed_settings;
-  /// As they were last read.
   std::mutex air_mutex;
-  broadcast::AirSettings air_settings = config.air.settings;  ///< As they were last read.
+  settings::AirConfig latest_air = config.air;  ///< As it was last read.
   settings::SharedSettings planned_settings;
   peers::FoldedLog resp_log;  ///< Apart from the warnings in the status, which anybody may read.
   os::Descriptor folder_lock = claim_folder(config.data_folder);
@@ -147,6 +153,7 @@ Server::~Server() = default;
 
 void Server::check() {
   parts_->engine.check();
+  parts_->supervisor.note_aired(parts_->node.highest_air.last_version());
   parts_->latent_faults.look(os::local_now(),
                              !parts_->config.only_site_left && parts_->supervisor.has_heard_later_list());
 }
@@ -159,9 +166,10 @@ std::vector<std::string> Server::reload(const settings::ServerConfig& config) {
   if (const std::shared_ptr<const Schema> schema = node.state_machine.schema())
     settings::check_room_for_channels(config.air.settings, schema->channels);
   node.transmitter.reload(uplink::read_air_setup(config));
+  node.sending.reload(config.air);
   node.access.reload(config);
   const std::scoped_lock lock(parts_->air_mutex);
-  parts_->air_settings = config.air.settings;
+  parts_->latest_air = config.air;
   return settings::changed_settings(parts_->fixed_settings, fixed_settings);
 }
 
@@ -188,6 +196,7 @@ bool Server::await_displacement(const std::function<bool()>& stopped) {
 }
 
 void Server::leave() {
+  parts_->supervisor.note_shutdown();
   NodeContext& node = parts_->node;
   node.forwarder.close("the server is stopping");
   node.leaving = true;

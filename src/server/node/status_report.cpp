@@ -44,8 +44,10 @@ Json air_json(NodeContext& node) {
   uplink::Transmitter& transmitter = node.transmitter;
   broadcast::AirStatus air;
   std::size_t room = 0;
+  ChannelSet channels;
   transmitter.with_multiplex([&](const broadcast::Multiplex& multiplex) {
-    air = multiplex.status(multiplex.channels());
+    channels = multiplex.channels();
+    air = multiplex.status(channels);
     room = multiplex.room().link.room;
   });
   const auto& [first, other] = air.repair;
@@ -67,11 +69,14 @@ Json air_json(NodeContext& node) {
       {"key_serial", transmitter.key_serial()},
       {"failed_sends", destinations.failed_sends},
       {"unreachable", destinations.causes},
+      {"awaited", Json::array()},
       {"group_withheld", destinations.group_withheld},
       {"bytes_sent", Json::object()},
       {"disks", disks_json(air)}};
   for (const auto& [use, bytes] : air.bytes_sent) json["bytes_sent"][use] = bytes;
-
+  for (const auto& [address, lacking] : destinations.awaited) {
+    if (lacking.meets(channels)) json["awaited"].push_back(address);
+  }
   return json;
 }
 

@@ -30,6 +30,7 @@ void write_hearing(Writer& out, const Heartbeat& heartbeat) {
   for (const ChannelIndex channel : known) {
     sequencer::write_watermark(out, heartbeat.watermarks[channel]);
     out.varint(heartbeat.newest_heard[channel]);
+    out.varint(heartbeat.delivered[channel]);
   }
   out.varint(heartbeat.heard_keys.size());
   for (const auto& [name, count] : heartbeat.heard_keys) {
@@ -42,6 +43,7 @@ void read_hearing(Reader& in, Heartbeat& heartbeat) {
   for (const ChannelIndex channel : ChannelSet::from_bits(in.bounded<std::uint16_t>())) {
     heartbeat.watermarks[channel] = sequencer::read_watermark(in);
     heartbeat.newest_heard[channel] = in.varint();
+    heartbeat.delivered[channel] = in.varint();
   }
   for (auto left = in.bounded(in.remaining()); left > 0; --left) {
     const auto name = in.fixed<std::uint64_t>();

@@ -37,9 +37,10 @@ struct Heartbeat {
   std::uint64_t log_memory_bytes = 0;   ///< Of its member.
   Version applied = 0;                  ///< Its disk holds the log this far. Zero until it has caught up.
   failover::Survey survey;
-  Version saved = 0;         ///< It knows that enough servers hold the log this far.
-  std::uint64_t origin = 0;  ///< By which entries name its batches.
-  Duration age{};            ///< Not sent. Peers::live fills it in.
+  Version saved = 0;               ///< It knows that enough servers hold the log this far.
+  std::uint64_t origin = 0;        ///< By which entries name its batches.
+  ByChannel<Version> delivered{};  ///< It knows that every destination has vouched for the air this far.
+  Duration age{};                  ///< Not sent. Peers::live fills it in.
 
   bool operator==(const Heartbeat&) const = default;
 };

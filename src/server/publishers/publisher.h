@@ -32,7 +32,7 @@ struct Publisher {
   std::string name;
   std::vector<CredentialHash> credentials;  ///< The newest is last. A removed publisher has none.
   Rights rights;
-  /// At most one of these two is set. With neither it has kDefaultDeadline, unless it only ever runs loads.
+  /// At most one of these two is set. With neither it has kDefaultDeadline.
   std::optional<Duration> silence_deadline;
   bool occasional = false;
 

@@ -51,11 +51,11 @@ SignsOfLife read_signs_of_life(Reader& in) {
   return signs;
 }
 
-void Silence::Watch::hear(const SignOfLife& sign) {
+void Silence::Watch::hear(const SignOfLife& sign, bool is_outdated) {
   if (habit == Habit::kLive && !sign.live) return;  // A load shows nothing of the stream beside it.
   quiet = {};
   if (sign.live) habit = Habit::kLive;
-  if (habit == Habit::kUnheard) habit = Habit::kOnlyLoads;
+  if (habit == Habit::kNotLive && is_outdated) habit = Habit::kOnlyLoads;
   reopens = sign.reopens.value_or(reopens);
 }
 
@@ -65,7 +65,7 @@ bool Silence::Watch::is_overdue(const Publisher& publisher) const {
 }
 
 void Silence::pass(FeedTime time, const SignsOfLife& signs, const PublisherTable& table,
-                   const std::vector<std::string>& named_before) {
+                   const std::vector<std::string>& named_before, bool is_outdated) {
   const Duration gap = std::clamp(time - std::exchange(time_, time), Duration::zero(), kLongestQuiet);
   if (table.earlier.empty()) {
     const auto is_forgotten = [&](const auto& known) { return !table.rows.contains(known.first); };
@@ -84,7 +84,7 @@ void Silence::pass(FeedTime time, const SignsOfLife& signs, const PublisherTable
     // A clock that is set back must not close a session again.
     if (watch.reopens <= time) watch.reopens = {};
     if (const auto sign = signs.find(id); sign != signs.end()) {
-      watch.hear(sign->second);
+      watch.hear(sign->second, is_outdated);
       note_use(id, publisher.rights);
     }
   }
@@ -106,7 +106,7 @@ void Silence::doubt_all(const PublisherTable& table) {
   for (const auto& [id, publisher] : table.rows) {
     Watch& watch = watches_[id];
     watch = {.quiet = kLongestQuiet,
-             .habit = watch.habit == Habit::kOnlyLoads ? Habit::kUnheard : watch.habit};
+             .habit = watch.habit == Habit::kOnlyLoads ? Habit::kNotLive : watch.habit};
   }
 }
 

@@ -36,9 +36,10 @@ struct Conduct {
 class Silence {
  public:
   /// Takes the next entry's parts. `table` is as that entry leaves it. Those of its publishers that are new
-  /// here start their deadlines, unless they are among the sorted `named_before`, as at an upgrade.
+  /// here start their deadlines, unless they are among the sorted `named_before`, as at an upgrade. An entry
+  /// of release 0.5.0 or earlier `is_outdated`.
   void pass(FeedTime time, const SignsOfLife& signs, const PublisherTable& table,
-            const std::vector<std::string>& named_before);
+            const std::vector<std::string>& named_before, bool is_outdated = false);
 
   /// Releases up to 0.4.0 kept no signs of life, so each publisher that they knew is taken to have written,
   /// and is overdue until it shows life. It does nothing with a table that is not theirs.
@@ -63,17 +64,17 @@ class Silence {
 
  private:
   enum class Habit : std::uint8_t {
-    kUnheard,
-    kOnlyLoads,
+    kNotLive,    ///< It may be a stream that has yet to connect, whatever it has loaded.
+    kOnlyLoads,  ///< It had only loaded under release 0.5.0, which gave such a publisher no deadline.
     kLive,
     kUnknown,  ///< It may have streamed under an earlier release, so loads do not lift its deadline.
   };
   struct Watch {
     Duration quiet{};  ///< Since its last sign of life, or the reopening of its session.
-    Habit habit = Habit::kUnheard;
+    Habit habit = Habit::kNotLive;
     FeedTime reopens;
 
-    void hear(const SignOfLife& sign);
+    void hear(const SignOfLife& sign, bool is_outdated);
     [[nodiscard]] bool is_overdue(const Publisher& publisher) const;
     bool operator==(const Watch&) const = default;
   };

@@ -4,8 +4,6 @@
 
 #include <ctime>
 
-#include "expected_failure.h"
-
 namespace kestrel::publishers {
 namespace {
 
@@ -73,7 +71,8 @@ TEST_F(Silent, IsNoOccasionalOneUntilItIsRemoved) {
   EXPECT_THAT(after(1ms), IsEmpty());
 }
 
-TEST_F(Silent, IsNoneThatOnlyLoadsUnlessItIsGivenADeadline) {
+TEST_F(Silent, IsNoneThatOnlyLoadedUnderAnEarlierReleaseUnlessItIsGivenADeadline) {
+  silence.pass(now, {{kQuotes, {.live = false}}}, table, {}, true);
   after(1s, {kLoad});
   EXPECT_THAT(after(26h), IsEmpty());
   quotes().silence_deadline = 25h;
@@ -83,14 +82,8 @@ TEST_F(Silent, IsNoneThatOnlyLoadsUnlessItIsGivenADeadline) {
 
 TEST_F(Silent, IsOneThatLoadsAndWhoseStreamNeverConnects) {
   after(1s, {kLoad});
-  expect_failure("not named", [&] { EXPECT_FALSE(after(1h).empty()) << "it is not named"; });
-}
-
-TEST_F(Silent, IsOneForTheValuesThatItsNarrowerRightsLeaveBehind) {
-  after(1s, {kWrite});
-  quotes().rights = {{"EU."}};
-  expect_failure("not named",
-                 [&] { EXPECT_FALSE(after(1h, {{.alive = true}}).empty()) << "it is not named"; });
+  EXPECT_THAT(after(30s), IsEmpty());
+  EXPECT_THAT(after(1ms), ElementsAre("quotes"));
 }
 
 TEST_F(Silent, IsOneThatHasWrittenPricesThoughItLoadsAfterwards) {

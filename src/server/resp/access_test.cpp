@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "expected_failure.h"
 #include "server/resp/test_support.h"
 
 namespace kestrel::resp {
@@ -87,6 +88,26 @@ TEST_F(Access, AFailedLoginIsLoggedWithoutAnySecret) {
                                     "a client at 192.0.2.1 failed to log in as an unknown publisher"));
 }
 
+TEST_F(Access, AServerThatIsBehindCallsNoCredentialWrongButCountsTheTries) {
+  feed.vouches = false;
+  for (unsigned tries = 0; tries < kMaxFailedLogins; ++tries)
+    EXPECT_THAT(say("AUTH admin new\n"), StartsWith("-TRYAGAIN"));
+  EXPECT_TRUE(session.finished());
+}
+
+TEST_F(Access, ACommandBehindALoginThatCameTooEarlyIsRefusedForNowAndEndsTheConnection) {
+  feed.starting = true;
+  EXPECT_THAT(say("AUTH new\nHSET a bid 1\n"), testing::MatchesRegex("-TRYAGAIN .* -REFUSED .*"));
+  EXPECT_TRUE(session.finished());
+}
+
+TEST_F(Access, ALoginThatCameTooEarlyMayBeTriedAgain) {
+  feed.starting = true;
+  EXPECT_THAT(say("AUTH new\n"), StartsWith("-TRYAGAIN"));
+  feed.starting = false;
+  EXPECT_THAT(say("AUTH new\nPING\n"), testing::MatchesRegex("-WRONGPASS .* -NOAUTH .*"));
+}
+
 TEST_F(Access, WritesAfterAnotherLoginWaitForThoseBefore) {
   session.receive("AUTH one\nHSET a bid 1\nHSET a bid 2\nHELLO 2 AUTH admin two\nHSET a bid 3\n");
   session.advance();
@@ -125,6 +146,24 @@ TEST_F(Access, ButOneThatComesTooLongAfterThePauseToHaveWaitedIs) {
   session.receive("PING ALIVE\n", {.last = sent, .received = sent});
   session.advance();
   EXPECT_EQ(feed.pings.size(), 1);
+}
+
+TEST_F(Access, APingThatTheNetworkHeldUpIsNotOffered) {
+  say("AUTH one\n");
+  const Instant sent(std::chrono::seconds(60));
+  const Instant arrived = sent + std::chrono::seconds(20);
+  session.receive("PING ALIVE\n", {.last = arrived, .received = arrived, .open_until = sent});
+  session.advance();
+  expect_failure("counts", [&] { EXPECT_TRUE(feed.pings.empty()) << "it counts from its arrival"; });
+}
+
+TEST_F(Access, OneThatIsSentJustAfterItsServersPauseIs) {
+  say("AUTH one\n");
+  feed.lapsed_at = Instant(std::chrono::seconds(60));
+  const Instant sent = feed.lapsed_at + std::chrono::seconds(2);
+  session.receive("PING ALIVE\n", {.last = sent, .received = sent});
+  session.advance();
+  expect_failure("passed over", [&] { EXPECT_EQ(feed.pings.size(), 1) << "it is passed over"; });
 }
 
 TEST_F(Access, APingAliveInABatchSharesItsFate) {

@@ -43,8 +43,9 @@ ClientState::ClientState(ListenerState& shared, std::string host)
       account_(accounts_ ? nullptr : anybody()),
       id_(++shared.accepted_connections) {}
 
-bool ClientState::refresh_account() {
-  knows_publishers_ = shared_.feed.schema() != nullptr;  // First, since the accounts come before the schema.
+bool ClientState::refresh_account(CatchUp::State view) {
+  is_starting_ = !shared_.feed.schema();  // First, since the accounts come before the schema.
+  view_ = view;
   const Accounts::List before = std::exchange(accounts_, shared_.accounts.current());
   if (before == accounts_ || account_ == nullptr) return false;
   const PublisherAccount* renewed = authenticate(*accounts_, account_->name, account_->credential);
@@ -98,6 +99,7 @@ std::string ClientState::answer(Verb verb, Words words) {
 }
 
 void ClientState::log_in(std::optional<std::string_view> name, std::string_view credential) {
+  postponed_login_ = {};
   if (!accounts_ && name == "default") return;
   // Clients that were given only a password send it for the user "default".
   const PublisherAccount* account = accounts_
@@ -109,7 +111,12 @@ void ClientState::log_in(std::optional<std::string_view> name, std::string_view 
     return;
   }
   // Until it has caught up, a server does not know the feed's publishers.
-  if (!knows_publishers_) throw CodedError(temporary_refusal(Effect::kNone, kStarting));
+  if (!is_starting_ && view_ == CatchUp::State::kUnasked) throw Forbidden(std::string(kNoAuth));
+  if (is_starting_ || view_ != CatchUp::State::kCurrent) {
+    if (!is_starting_) ++failed_logins_;
+    postponed_login_ = is_starting_ ? kStarting : kCannotVouch;
+    throw CodedError(temporary_refusal(Effect::kNone, postponed_login_));
+  }
   if (accounts_) refuse_login(name);
   // ioredis carries on if it finds these words.
   throw InputError(

@@ -1,6 +1,7 @@
 // A connection's identity and preferences, and the commands that concern nothing more.
 #pragma once
 
+#include "server/resp/catch_up.h"
 #include "server/resp/command_table.h"
 #include "server/resp/listener_state.h"
 
@@ -11,15 +12,18 @@ class ClientState {
   ClientState(ListenerState& shared, std::string host);
 
   /// Takes up the listener's present accounts, and says whether they have changed since it logged in. If its
-  /// credential is no longer good, it must leave.
-  bool refresh_account();
+  /// credential is no longer good, it must leave. `view` says whether those accounts are the feed's latest.
+  bool refresh_account(CatchUp::State view);
 
   /// Null until it has authenticated, on a feed that has publishers.
   [[nodiscard]] const PublisherAccount* account() const { return account_; }
+  /// Why its last login could not be judged. Empty if it could.
+  [[nodiscard]] std::string_view postponed_login() const { return postponed_login_; }
   [[nodiscard]] Protocol protocol() const { return protocol_; }
   [[nodiscard]] bool must_leave() const { return leaving_ || failed_logins_ >= kMaxFailedLogins; }
 
-  /// The reply to a login or local command. Throws InputError.
+  /// The reply to a login or local command. Throws InputError, which is Forbidden for a login that later
+  /// accounts may allow.
   std::string answer(Verb verb, Words words);
 
  private:
@@ -42,7 +46,9 @@ class ClientState {
   std::string name_;
   Protocol protocol_ = Protocol::kResp2;
   unsigned failed_logins_ = 0;
-  bool knows_publishers_ = false;  ///< The server had caught up when `accounts_` were taken.
+  bool is_starting_ = true;  ///< These two are as they were when `accounts_` were taken.
+  CatchUp::State view_ = CatchUp::State::kUnasked;
+  std::string_view postponed_login_;
   bool leaving_ = false;
 };
 

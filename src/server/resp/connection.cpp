@@ -23,9 +23,9 @@ constexpr Duration kWatchInterval = std::chrono::milliseconds(500);
 /// It lives as long as one of its operations is pending, and the watch timer always is until it closes.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  Connection(Socket socket, asio::ssl::context* tls, ListenerState& shared)
-      : socket_(std::move(socket), tls != nullptr), timer_(socket_.get_executor()), shared_(shared) {
-    if (tls != nullptr) tls_.emplace(socket_, *tls);
+  Connection(Socket socket, Acceptance acceptance, asio::ssl::context* tls, ListenerState& shared)
+      : socket_(std::move(socket), acceptance), timer_(socket_.get_executor()), shared_(shared) {
+    if (tls != nullptr) socket_.carry(tls_.emplace(socket_, *tls).native_handle());
   }
   ~Connection() { --shared_.connections; }
   Connection(const Connection&) = delete;
@@ -131,14 +131,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
     last_progress_ = Clock::now();
     input_ended_ = static_cast<bool>(error);
     if (input_ended_) session_->end_input();
-    if (tls_ && !input_ended_ && !tls_holds_more()) socket_.note_all_decrypted();
     const Instant arrival = socket_.last_arrival();
     last_exchange_ = std::max(last_exchange_, arrival);
     if (session_->wants_input() && !session_->finished())
       contained([&] {
         session_->receive({received_.data(), size},
                           {arrival, more_waits(), socket_.received(), socket_.open_until(),
-                           socket_.round_trip(), os::local_now()});
+                           socket_.round_trip(), os::local_now(), socket_.opening()});
       });
     pump();
   }
@@ -154,6 +153,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void write() {
+    shared_.accept_queue.look();       // Whoever connects after this reply is then known to have.
     last_exchange_ = os::local_now();  // Not on completion, which a pause puts off long past the sending.
     auto done = [self = shared_from_this()](const Error& error, std::size_t size) {
       self->on_write(error, size);
@@ -215,15 +215,17 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
 }  // namespace
 
-void serve_connection(Socket socket, asio::ssl::context* tls, ListenerState& shared,
+void serve_connection(Socket socket, Acceptance acceptance, asio::ssl::context* tls, ListenerState& shared,
                       const std::shared_ptr<WakeGate>& gate) {
   Error ignored;
   socket.set_option(asio::ip::tcp::no_delay(true), ignored);
   socket.set_option(Socket::keep_alive(true), ignored);
+  // A reset is not sent again, so a connection that was given up in an outage ends only by this.
+  constexpr int kIdleSeconds = 60;
+  setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_KEEPIDLE, &kIdleSeconds, sizeof kIdleSeconds);
   const auto executor = socket.get_executor();
-  asio::post(executor, [gate, connection = std::make_shared<Connection>(std::move(socket), tls, shared)] {
-    connection->start(gate);
-  });
+  asio::post(executor, [gate, connection = std::make_shared<Connection>(
+                                  std::move(socket), acceptance, tls, shared)] { connection->start(gate); });
 }
 
 }  // namespace kestrel::resp

@@ -17,7 +17,8 @@ struct WakeGate {
 
 /// Serves the socket on its executor, which has one thread, and then lowers the listener's count of
 /// connections. `tls` is null for plain TCP.
-void serve_connection(boost::asio::ip::tcp::socket socket, boost::asio::ssl::context* tls,
-                      ListenerState& shared, const std::shared_ptr<WakeGate>& gate);
+void serve_connection(boost::asio::ip::tcp::socket socket, Acceptance acceptance,
+                      boost::asio::ssl::context* tls, ListenerState& shared,
+                      const std::shared_ptr<WakeGate>& gate);
 
 }  // namespace kestrel::resp

@@ -18,26 +18,6 @@ constexpr int kOn = 1;
 /// The most that a time in TCP_INFO can be out by.
 constexpr Duration kTick = std::chrono::milliseconds(10);
 
-/// More than an alert's record takes under any cipher.
-constexpr std::size_t kAlertBytes = 128;
-
-void append_to_tail(std::string& tail, std::string_view bytes) {
-  tail += bytes.substr(bytes.size() - std::min(bytes.size(), kAlertBytes));
-  tail.erase(0, tail.size() - std::min(tail.size(), kAlertBytes));
-}
-
-/// TLS 1.2 shows a record's type. In 1.3 an alert looks like two bytes of data.
-bool ends_like_alert(std::string_view tail) {
-  using namespace std::string_view_literals;
-  constexpr std::size_t kHeaderBytes = 5;
-  for (; tail.size() > kHeaderBytes; tail.remove_prefix(1)) {
-    if ((tail.starts_with("\x15\x03\x03\x00"sv) || tail.starts_with("\x17\x03\x03\x00\x13"sv)) &&
-        static_cast<unsigned char>(tail[kHeaderBytes - 1]) == tail.size() - kHeaderBytes)
-      return true;
-  }
-  return false;
-}
-
 tcp_info info_of(int socket) {
   tcp_info info{};
   socklen_t size = sizeof info;
@@ -67,15 +47,20 @@ void DatedSocket::stamp_arrivals(int listener) {
   setsockopt(listener, SOL_SOCKET, SO_TIMESTAMPNS, &kOn, sizeof kOn);
 }
 
-DatedSocket::DatedSocket(Socket socket, bool carries_tls) : socket_(std::move(socket)) {
-  state_->carries_tls = carries_tls;
+DatedSocket::DatedSocket(Socket socket, Acceptance acceptance)
+    : socket_(std::move(socket)), accepted_(acceptance.by) {
   state_->descriptor = socket_.native_handle();
   // It may have waited long for a server that was paused. Nothing has been sent since the handshake.
   const Instant now = os::local_now();
   const tcp_info info = info_of(socket_.native_handle());
   const Instant established = now - std::chrono::milliseconds(info.tcpi_last_data_sent);
   round_trip_ = handshake_ = handshake_of(info);
-  open_until_ = std::min(established + kTick, now) - handshake_;
+  opened_by_ = std::min(established + kTick, acceptance.by) - handshake_;
+  open_until_ = std::max(established - kTick, acceptance.after) - handshake_;
+}
+
+Opening DatedSocket::opening() const {
+  return {accepted_, std::max(opened_by_, open_until_), os::wall_now() - (os::local_now() - accepted_)};
 }
 
 void DatedSocket::close() {
@@ -95,16 +80,19 @@ bool DatedSocket::State::may_be_closed() {
   if (closed()) return true;
   const std::scoped_lock lock(mutex);
   int waiting = 0;
-  if (!carries_tls) return false;
+  if (!alerts) return false;
   if (ioctl(descriptor, SIOCINQ, &waiting) != 0) return true;
-  const auto unread = static_cast<std::size_t>(waiting);
-  if (std::exchange(examined, read + unread) == read + unread) return ends_in_alert;
-  std::string tail = last_read;
-  std::string input(unread, '\0');
-  const ssize_t size = unread == 0 ? 0 : recv(descriptor, input.data(), unread, MSG_PEEK | MSG_DONTWAIT);
-  if (size > 0) append_to_tail(tail, {input.data(), static_cast<std::size_t>(size)});
-  ends_in_alert = ends_like_alert(tail);
-  return ends_in_alert;
+  if (const auto unread = static_cast<std::size_t>(waiting); unread > examined) {
+    Bytes input(unread);
+    const ssize_t size = recv(descriptor, input.data(), unread, MSG_PEEK | MSG_DONTWAIT);
+    if (size > 0) examine({input.data(), static_cast<std::size_t>(size)});
+  }
+  return alerts->has_found();
+}
+
+void DatedSocket::State::examine(ByteView input) {
+  if (alerts && input.size() > examined) alerts->take(input.subspan(examined));
+  examined = std::max(examined, input.size());
 }
 
 std::size_t DatedSocket::State::receive(msghdr& message, Error& error) {
@@ -115,15 +103,9 @@ std::size_t DatedSocket::State::receive(msghdr& message, Error& error) {
     return 0;
   }
   const auto size = static_cast<std::size_t>(result);
-  read += size;
-  if (carries_tls) append_to_tail(last_read, {static_cast<const char*>(message.msg_iov->iov_base), size});
+  examine({static_cast<const std::uint8_t*>(message.msg_iov->iov_base), size});
+  examined -= size;
   return size;
-}
-
-void DatedSocket::note_all_decrypted() {
-  const std::scoped_lock lock(state_->mutex);
-  state_->last_read.clear();
-  if (state_->examined == state_->read) state_->ends_in_alert = false;
 }
 
 Instant DatedSocket::last_arrival() {
@@ -158,7 +140,9 @@ void DatedSocket::note_arrival(std::optional<FeedTime> stamp) {
   const Instant earliest = socket_.available(ignored) > 0 ? received_ : std::max(received_, roughly - kTick);
   const bool first = received_ == Instant();
   received_ = std::max(earliest, std::min({now - age, latest, now}));
-  if (first) open_until_ = std::min(open_until_, received_ - handshake_);
+  if (!first) return;
+  opened_by_ = std::min(opened_by_, received_ - handshake_);
+  open_until_ = std::min(open_until_, received_ - handshake_);
 }
 
 void DatedSocket::note_sending() {

@@ -5,10 +5,11 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <mutex>
 #include <optional>
-#include <string>
 
-#include "base/record/basics.h"
+#include "base/record/batch.h"
+#include "server/resp/accept_queue.h"
 #include "server/resp/backlog_gauge.h"
+#include "server/resp/tls_alert_finder.h"
 
 namespace kestrel::resp {
 
@@ -26,7 +27,7 @@ class DatedSocket {
   static void stamp_arrivals(int listener);
 
   /// Takes one that has just been accepted.
-  explicit DatedSocket(Socket socket, bool carries_tls = false);
+  explicit DatedSocket(Socket socket, Acceptance acceptance = {});
   ~DatedSocket() { close(); }
   DatedSocket(const DatedSocket&) = delete;
   DatedSocket& operator=(const DatedSocket&) = delete;
@@ -35,6 +36,8 @@ class DatedSocket {
   lowest_layer_type& lowest_layer() { return socket_.lowest_layer(); }
   Socket& tcp() { return socket_; }
   void close();
+  /// Call before the handshake of a session that is laid over it.
+  void carry(SSL* session) { state_->alerts.emplace().follow(session); }
 
   template <typename Buffers, typename Done>
   void async_read_some(const Buffers& buffers, Done&& done) {
@@ -71,31 +74,29 @@ class DatedSocket {
   /// The publisher had not closed it by then. Seeing no close does not show that, since the network may hold
   /// one up. The handshake does, and so does a reply that its machine took while no input waited.
   [[nodiscard]] Instant open_until() const { return open_until_; }
+  [[nodiscard]] Opening opening() const;
   /// The shortest that has been seen, since the others include the publisher's own delays.
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
   /// Whether either side has closed it, as far as this machine knows.
   [[nodiscard]] bool closed() const { return state_->closed(); }
-  /// The same, for any thread and even after this is gone. It also holds while the input ends in what looks
-  /// like TLS's close, which cannot be decrypted until all before it has been.
+  /// The same, for any thread and even after this is gone. It also holds once TLS's close has come, however
+  /// much unread input is before that.
   [[nodiscard]] std::function<bool()> closed_test() const {
     return [state = state_] { return state->may_be_closed(); };
   }
-  /// TLS has decrypted all that was read, and it was no close.
-  void note_all_decrypted();
 
  private:
   struct State {
     std::mutex mutex;
     int descriptor = -1;
-    bool carries_tls = false;
-    std::string last_read;  ///< The end of what TLS has yet to decrypt.
-    std::uint64_t read = 0;
-    std::uint64_t examined = 0;  ///< How much had arrived when `ends_in_alert` was judged.
-    bool ends_in_alert = false;
+    std::optional<TlsAlertFinder> alerts;
+    std::size_t examined = 0;  ///< How much of the unread input that has had.
 
     bool closed();
     bool may_be_closed();
-    /// Into one buffer. No other thread finds the bytes in neither the socket nor `last_read`.
+    /// `input` begins with the first unread byte.
+    void examine(ByteView input);
+    /// Into one buffer. No other thread finds the bytes in neither the socket nor `alerts`.
     std::size_t receive(msghdr& message, Error& error);
   };
   struct Sending {
@@ -112,6 +113,8 @@ class DatedSocket {
   std::shared_ptr<State> state_ = std::make_shared<State>();
   Duration handshake_{};
   Duration round_trip_{};
+  Instant accepted_;
+  Instant opened_by_;  ///< The latest that its handshake can have begun.
   Instant open_until_;
   Instant received_;
   BacklogGauge backlog_;

@@ -7,7 +7,6 @@
 #include <boost/asio/write.hpp>
 
 #include "base/os/clock.h"
-#include "expected_failure.h"
 
 namespace kestrel::resp {
 namespace {
@@ -60,16 +59,31 @@ TEST_F(DatedSocketTest, WhatWaitedForAPausedServerIsDatedFromItsArrival) {
 }
 
 TEST_F(DatedSocketTest, AHandshakeIsNotDatedAfterItsClose) {
-  bool is_late = false;
   // The close must come within a tick of the handshake, which a busy machine may prevent.
-  for (int tries = 0; tries < 1000 && !is_late; ++tries) {
+  for (int tries = 0; tries < 1000; ++tries) {
     publisher.close();
     const Instant closed = os::local_now();
     os::sleep_until(closed + 2ms);
-    is_late = DatedSocket(listener.accept()).open_until() > closed;
+    ASSERT_LE(DatedSocket(listener.accept()).open_until(), closed);
     publisher.connect(listener.local_endpoint());
   }
-  expect_failure("too late", [&] { EXPECT_FALSE(is_late) << "it is dated too late"; });
+}
+
+TEST_F(DatedSocketTest, NorBeforeTheQueueOfConnectionsWasLastSeenEmpty) {
+  AcceptQueue queue;
+  queue.follow(listener.native_handle());
+  pollfd watched{.fd = listener.native_handle(), .events = POLLIN};
+  ASSERT_EQ(poll(&watched, 1, 60'000), 1);
+  queue.look();
+  EXPECT_EQ(queue.empty_at(), Instant::min());
+  listener.accept();
+  publisher.close();
+
+  const Instant before = os::local_now();
+  queue.look();
+  publisher.connect(listener.local_endpoint());
+  socket.emplace(listener.accept(), Acceptance{queue.empty_at()});
+  EXPECT_GE(socket->open_until() + socket->round_trip(), before);
 }
 
 TEST_F(DatedSocketTest, AReplyThatThePublisherTookShowsThatItWasOpen) {
@@ -142,33 +156,90 @@ TEST_F(DatedSocketTest, NorDoesInputThatComesWithoutTheClose) {
   EXPECT_TRUE(closed());
 }
 
-TEST_F(DatedSocketTest, WhatLooksLikeATlsCloseCountsUntilItIsDecryptedOrMoreFollows) {
-  using namespace std::string_literals;
-  const std::string alert = "\x17\x03\x03\x00\x13"s + std::string(19, 'x');
-  socket.emplace(listener.accept(), true);
-  const std::function<bool()> closed = socket->closed_test();
-  const auto send = [&](const std::string& bytes) {
-    asio::write(publisher, asio::buffer(bytes));
-    await(POLLIN);
-    return bytes.size();
-  };
-  for (std::size_t unread = send(std::string(500, 'x') + alert); unread > 0; --unread) {
-    EXPECT_TRUE(closed());
-    read_byte();
-  }
-  EXPECT_TRUE(closed());
-  socket->note_all_decrypted();
-  EXPECT_FALSE(closed());
+/// Its sessions exchange their handshake in memory, and all that the client sends also goes to the socket.
+class TlsOverDatedSocket : public DatedSocketTest {
+ protected:
+  template <typename Object>
+  using Owned = std::unique_ptr<Object, void (*)(Object*)>;
 
-  send(alert.substr(0, 1));
-  read_byte();
-  EXPECT_FALSE(closed());
-  for (std::size_t unread = send(alert.substr(1)); unread > 0; --unread) {
-    EXPECT_TRUE(closed());
-    read_byte();
+  TlsOverDatedSocket() {
+    const Owned<EVP_PKEY> key(EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519"), EVP_PKEY_free);
+    const Owned<X509> certificate(X509_new(), X509_free);
+    X509_set_pubkey(certificate.get(), key.get());
+    X509_gmtime_adj(X509_getm_notBefore(certificate.get()), 0);
+    X509_gmtime_adj(X509_getm_notAfter(certificate.get()), 0);
+    X509_sign(certificate.get(), key.get(), nullptr);
+    SSL_CTX_use_certificate(servers.get(), certificate.get());
+    SSL_CTX_use_PrivateKey(servers.get(), key.get());
+    TlsAlertFinder::prepare(servers.get());
   }
-  send("x");
-  EXPECT_FALSE(closed());
+
+  void shake_hands() {
+    server.reset(SSL_new(servers.get()));
+    client.reset(SSL_new(clients.get()));
+    for (SSL* side : {server.get(), client.get()})
+      SSL_set_bio(side, BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+    socket.emplace(listener.accept()).carry(server.get());
+    for (int flight = 0; flight < 3; ++flight) {
+      SSL_connect(client.get());
+      give(server.get(), transmit());
+      SSL_accept(server.get());
+      give(client.get(), output_of(server.get()));
+    }
+    ASSERT_TRUE(SSL_is_init_finished(client.get()));
+  }
+  static std::string output_of(SSL* side) {
+    std::string bytes(BIO_ctrl_pending(SSL_get_wbio(side)), '\0');
+    BIO_read(SSL_get_wbio(side), bytes.data(), static_cast<int>(bytes.size()));
+    return bytes;
+  }
+  static void give(SSL* side, const std::string& bytes) {
+    BIO_write(SSL_get_rbio(side), bytes.data(), static_cast<int>(bytes.size()));
+  }
+  std::string transmit() {
+    std::string bytes = output_of(client.get());
+    const std::size_t unread = socket->tcp().available() + bytes.size();
+    asio::write(publisher, asio::buffer(bytes));
+    while (socket->tcp().available() < unread) os::sleep_until(os::local_now() + 1ms);
+    return bytes;
+  }
+
+  void expect_closed_only_by_its_alert() {
+    const std::function<bool()> closed = socket->closed_test();
+    for (const int size : {2, 500}) {
+      SSL_write(client.get(), std::string(size, '\x15').data(), size);
+      transmit();
+      read_byte();
+      EXPECT_FALSE(closed());
+    }
+    SSL_set_block_padding(client.get(), 256);
+    SSL_shutdown(client.get());
+    transmit();
+    EXPECT_TRUE(closed());
+  }
+
+  Owned<SSL_CTX> servers{SSL_CTX_new(TLS_server_method()), SSL_CTX_free};
+  Owned<SSL_CTX> clients{SSL_CTX_new(TLS_client_method()), SSL_CTX_free};
+  Owned<SSL> server{nullptr, SSL_free};
+  Owned<SSL> client{nullptr, SSL_free};
+};
+
+TEST_F(TlsOverDatedSocket, APaddedCloseIsSeenBehindUnreadInput) {
+  shake_hands();
+  expect_closed_only_by_its_alert();
+}
+
+TEST_F(TlsOverDatedSocket, SoIsOneUnderAnotherCipherWhoseKeysHaveBeenUpdated) {
+  SSL_CTX_set_ciphersuites(clients.get(), "TLS_CHACHA20_POLY1305_SHA256");
+  shake_hands();
+  ASSERT_EQ(SSL_key_update(client.get(), SSL_KEY_UPDATE_NOT_REQUESTED), 1);
+  expect_closed_only_by_its_alert();
+}
+
+TEST_F(TlsOverDatedSocket, SoIsOneOfTheEarlierProtocol) {
+  SSL_CTX_set_max_proto_version(clients.get(), TLS1_2_VERSION);
+  shake_hands();
+  expect_closed_only_by_its_alert();
 }
 
 TEST(BacklogGauge, WhatTheServersOwnSocketHeldAtTheCloseIsNoEvidenceHoweverMuchItIs) {

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <atomic>
 
+#include "server/resp/accept_queue.h"
 #include "server/resp/accounts.h"
 #include "server/resp/delay_meter.h"
 #include "server/resp/feed_service.h"
@@ -20,6 +21,7 @@ struct ListenerState {
   std::size_t max_buffered_bytes = kMaxBufferedBytes;
   FeedId feed_id = 0;
   std::shared_ptr<Scanner> scanner = std::make_shared<Scanner>();
+  AcceptQueue accept_queue;
 
   std::atomic<std::uint64_t> connections = 0;
   std::atomic<std::uint64_t> accepted_connections = 0;

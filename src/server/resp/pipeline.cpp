@@ -147,6 +147,7 @@ void Pipeline::collect(std::size_t most_output) {
       if (broken_) return;
       entry.receipt = {Receipt::Status::kTryAgain, std::string(kCannotVouch)};
     }
+    if (entry.work.writes()) has_answered_write_ = true;
     if (!entry.work.writes()) largest_result_ = std::max(largest_result_, largest_result_in(entry.receipt));
     entry.denial.empty() ? write_reply(entry.work, entry.receipt, output_)
                          : RespWriter(output_).error(entry.denial);

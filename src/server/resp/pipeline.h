@@ -42,6 +42,7 @@ class Pipeline {
   std::string take_output() { return std::exchange(output_, {}); }
 
   [[nodiscard]] bool idle() const { return entries_.empty(); }
+  [[nodiscard]] bool has_answered_write() const { return has_answered_write_; }
   /// When the oldest unanswered command reached this machine, if it is a write.
   [[nodiscard]] std::optional<Instant> write_waiting_since() const;
   /// A write's outcome is unknown, so no reply can follow the output so far.
@@ -73,6 +74,7 @@ class Pipeline {
   bool reading_store_ = false;  ///< Those are reads of the store, rather than batches in the stream.
   std::string publisher_;       ///< Of the batches in the stream.
   bool broken_ = false;
+  bool has_answered_write_ = false;
   std::size_t waiting_bytes_ = 0;
   std::size_t extra_load_ = 0;
   std::size_t read_allowance_ = 0;

@@ -4,6 +4,7 @@
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <thread>
 
@@ -21,6 +22,8 @@ using Error = boost::system::error_code;
 
 constexpr std::size_t kThreads = 4;
 constexpr Duration kAcceptPause = std::chrono::milliseconds(100);
+/// Less than another server takes to acknowledge a write.
+constexpr Duration kLookInterval = std::chrono::milliseconds(1);
 constexpr std::string_view kTooMany = "-ERR max number of clients reached\r\n";
 
 tcp::endpoint safe_endpoint(const RespSettings& settings, asio::io_context& context) {
@@ -38,6 +41,7 @@ std::unique_ptr<asio::ssl::context> tls_context(const RespSettings& settings) {
   if (settings.tls_certificate.empty()) return nullptr;
   auto tls = std::make_unique<asio::ssl::context>(asio::ssl::context::tlsv12_server);
   SSL_CTX_set_max_proto_version(tls->native_handle(), 0);
+  TlsAlertFinder::prepare(tls->native_handle());
   try {
     tls->use_certificate_chain_file(settings.tls_certificate);
     tls->use_private_key_file(settings.tls_key, asio::ssl::context::pem);
@@ -69,7 +73,12 @@ class RespServer::Listener {
     fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
     DatedSocket::stamp_arrivals(acceptor_.native_handle());
     port_ = acceptor_.local_endpoint().port();
+    acceptor_.non_blocking(true);
     accept();
+    if (!tls_) {
+      shared_.accept_queue.follow(acceptor_.native_handle());
+      keep_looking();
+    }
     run(accepting_);
     for (asio::io_context& context : serving_) run(context);
   }
@@ -96,23 +105,35 @@ class RespServer::Listener {
     });
   }
 
-  void accept() {
-    acceptor_.async_accept(serving_.at(turn_++ % kThreads), [this](const Error& error, tcp::socket socket) {
-      if (error) {  // Out of descriptors, most likely.
-        pause_.expires_after(kAcceptPause);
-        return pause_.async_wait([this](const Error& /*cancelled*/) { accept(); });
-      }
-      admit(std::move(socket));
-      accept();
-    });
+  void keep_looking() {
+    shared_.accept_queue.look();
+    next_look_.expires_after(kLookInterval);
+    next_look_.async_wait([this](const Error& /*cancelled*/) { keep_looking(); });
   }
 
-  void admit(tcp::socket socket) {
+  void accept() {
+    const auto again = [this](const Error& /*cancelled*/ = {}) { accept(); };
+    const Instant empty_at = shared_.accept_queue.empty_at();
+    Error error;
+    tcp::socket socket = acceptor_.accept(serving_.at(turn_ % kThreads), error);
+    if (error == asio::error::would_block) return acceptor_.async_wait(tcp::acceptor::wait_read, again);
+    if (error) {  // Out of descriptors, most likely.
+      pause_.expires_after(kAcceptPause);
+      return pause_.async_wait(again);
+    }
+    ++turn_;
+    const Instant now = os::local_now();
+    // A client of TLS can write nothing until this server has answered it.
+    admit(std::move(socket), {tls_ ? now : empty_at, now});
+    asio::post(accepting_, again);
+  }
+
+  void admit(tcp::socket socket, Acceptance acceptance) {
     // A child process, such as the log's, must not keep a publisher's connection open.
     fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
     if (shared_.connections < max_connections_) {
       ++shared_.connections;
-      return serve_connection(std::move(socket), tls_.get(), shared_, gate_);
+      return serve_connection(std::move(socket), acceptance, tls_.get(), shared_, gate_);
     }
     ++shared_.refused_connections;
     Error ignored;
@@ -127,6 +148,7 @@ class RespServer::Listener {
   asio::io_context accepting_;
   tcp::acceptor acceptor_{accepting_};
   asio::steady_timer pause_{accepting_};
+  asio::steady_timer next_look_{accepting_};
   std::uint16_t port_ = 0;
   std::size_t turn_ = 0;
   std::vector<std::jthread> threads_;

@@ -77,11 +77,8 @@ ScanResult Scanner::scan(const store::ChannelStores& store, const ScanRequest& r
   const Glob glob(request.pattern);
   ScanResult result;
   for (std::size_t left = request.count; from && request.wants_hashes;) {
-    const auto& [run, channel] = store.router().run_of(*from);
-    const PageNumber number = store[channel].page_for(*from);
-    const store::PagePointer page = store[channel].page(number);
-    const KeyRange step{*from, run.upper && page->range.contains(*run.upper) ? run.upper : page->range.upper};
-    for (const auto& [key, slot] : keys_within(*page, step)) {
+    const auto [channel, number, step] = store.stretch_from(*from);
+    for (const auto& [key, slot] : keys_within(*store[channel].peek(number), step)) {
       if (!key.starts_with(prefix)) return result;
       if (left-- == 0) {
         const std::uint64_t place = std::uint64_t{record_id(number, slot)} * kMaxChannels + channel;

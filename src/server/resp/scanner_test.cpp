@@ -7,6 +7,7 @@
 #include <random>
 #include <set>
 
+#include "expected_failure.h"
 #include "server/resp/glob.h"
 #include "server/resp/test_support.h"
 
@@ -136,6 +137,16 @@ TEST(Scanner, BelievesNoCursorOfAnotherLineage) {
   for (Duration later = 1s; later < 1000h; later *= 3)
     EXPECT_EQ(Scanner().scan(restored, {.cursor = cursor}, ticks_of(restored, 1h + later)).keys.at(0),
               key_of(2));
+}
+
+TEST(Scanner, NorOneOfALineageWhoseClocksWereAhead) {
+  store::Store before = ManualFeed().store[kRestChannel];
+  store::Store restored = before;
+  change(before, Command::Kind::kSet, 0, 10, 1);
+  change(restored, Command::Kind::kSet, 2, 10, 1);
+  const std::uint64_t cursor = Scanner().scan(before, {.count = 4}, ticks_of(before)).cursor;
+  const std::string first = Scanner().scan(restored, {.cursor = cursor}, ticks_of(restored)).keys.at(0);
+  expect_failure("missed", [&] { EXPECT_LE(first, key_of(4)) << "keys are missed"; });
 }
 
 TEST(Scanner, TellsApartTwoRecordsThatHeldOneSlotInOneTick) {

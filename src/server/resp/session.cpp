@@ -75,7 +75,7 @@ void Session::advance(std::size_t unsent) {
   const auto output_room = [&] { return room() - std::min(room(), unsent); };
   review_lapses();
   schema_state_ = catch_up_.state();
-  if (client_.refresh_account()) review_rights();
+  if (client_.refresh_account(schema_state_)) review_rights();
   pipeline_.advance(output_room());
   if (!starved_ && !pipeline_.broken()) {
     schema_ = shared_.feed.schema();
@@ -207,7 +207,11 @@ void Session::await_schema(Words words) {
 
 void Session::run(Words words) {
   const CommandSpec& spec = find_command(words);
-  if (!logged_in() && spec.role != Role::kLogin) throw CodedError(std::string(kNoAuth));
+  if (!logged_in() && spec.role != Role::kLogin) {
+    const std::string_view cause = client_.postponed_login();
+    if (cause.empty()) throw CodedError(std::string(kNoAuth));
+    return hang_up(temporary_refusal(effect_of(spec), cause));  // A client logs in again only as it connects.
+  }
   if (board_train(spec, words)) return;
   send_train();
   // Client libraries send a bare PING by themselves, whatever has become of the publisher's source. What was
@@ -293,6 +297,7 @@ Work Session::dated(Work work) const {
   work.batch.received = arrival_.received;
   work.batch.open_until = arrival_.open_until;
   work.batch.round_trip = arrival_.round_trip;
+  if (!pipeline_.has_answered_write()) work.batch.opening = arrival_.opening;
   return work;
 }
 

@@ -17,6 +17,7 @@ struct Arrival {
   Instant open_until;
   Duration round_trip{};
   Instant read;  ///< When they left the socket.
+  std::optional<Opening> opening;
 };
 
 class Session {

@@ -1,6 +1,7 @@
 #include "server/seats/carousel.h"
 
 #include <algorithm>
+#include <bit>
 #include <map>
 #include <set>
 
@@ -8,14 +9,50 @@ namespace kestrel::seats {
 
 using cipher::Subtree;
 
+namespace {
+
+/// In bytes of air.
+constexpr double kOfSecret = 24;
+
+/// The fewest subtrees that hold all other numbers. Gives nothing if that takes more than `most`.
+std::vector<Subtree> all_but(std::span<const Seat> seats, std::size_t most) {
+  std::vector<Subtree> others;
+  Seat next = 0;
+  const auto add_below = [&](Seat end) {
+    for (; next < end && others.size() <= most; next += others.back().size())
+      others.push_back({next, std::min<unsigned>(std::countr_zero(next), std::bit_width(end - next) - 1)});
+    next = end + 1;
+  };
+  std::ranges::for_each(seats, add_below);
+  add_below(cipher::kLastSeat + 1);
+  return others.size() <= most ? others : std::vector<Subtree>();
+}
+
+/// Those that do not get its common secret. Any number with no channel could lend that to a barred seat, so
+/// those are left out too, unless that would slow every terminal's start.
+std::vector<Subtree> left_out_of(const AirKey& key, const SeatState& state) {
+  constexpr std::size_t kUsualMost = 1500;
+  constexpr std::size_t kLeastSpare = 100;
+  std::vector barred{Subtree()};
+  std::vector<Seat> paying;
+  for (const SeatRow& row : state.rows()) {
+    if (row.barred_through >= key.week.number) {
+      barred.push_back({row.grant.seat});
+    } else if (!row.grant.package_on(state.today).empty()) {
+      paying.push_back(row.grant.seat);
+    }
+  }
+  if (barred.size() == 1 || paying.empty()) return barred;
+  const std::vector<Subtree> unpaid = all_but(paying, std::max(kUsualMost, barred.size() + kLeastSpare));
+  return unpaid.empty() ? barred : unpaid;
+}
+
+}  // namespace
+
 Carousel Carousel::of_key(const SeatState& state, const AirKey& key) {
   Carousel carousel(state, {key});
   const auto is_barred = [&](const SeatRow& row) { return row.barred_through >= key.week.number; };
-  std::vector<Seat> barred{0};
-  for (const SeatRow& row : state.rows()) {
-    if (is_barred(row)) barred.push_back(row.grant.seat);
-  }
-  for (const cipher::Difference& part : cipher::cover_without(barred))
+  for (const cipher::Difference& part : cipher::cover_without(left_out_of(key, state)))
     carousel.items_.push_back({part.hole.place(), static_cast<std::uint16_t>(part.height), Kind::kCover});
   carousel.add_seats(Kind::kBarredSeats, is_barred);
   carousel.add_packages(Kind::kChannelKeys, is_barred);
@@ -59,8 +96,16 @@ Carousel Carousel::of_all_seats(const SeatState& state) {
   return carousel;
 }
 
+bool Carousel::has_quick_turn(const SeatState& state) {
+  constexpr double kMostBytes = 40'000;
+  const auto pays = [&](const SeatRow& row) { return !row.grant.package_on(state.today).empty(); };
+  Carousel carousel = of_all_seats(state);
+  carousel.add_packages(Kind::kWeeklySecrets, pays);
+  // A weekly wrap has two secrets, and a seat may air among the recent grants too.
+  return 2 * kOfSecret * static_cast<double>(carousel.size()) <= kMostBytes;
+}
+
 double Carousel::air_bytes() const {
-  constexpr double kOfSecret = 24;
   constexpr double kOfEmptyWrap = 5;
   double bytes = 0;
   for (const Item& item : items_) {

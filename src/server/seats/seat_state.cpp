@@ -23,7 +23,7 @@ class SeatStep {
   SeatStep(SeatState& state, const Commit& commit, KeyOrders orders = {})
       : state_(state), commit_(commit), orders_(orders) {}
 
-  void take(const SeatChange& change) {
+  void take(const SeatChange& change, bool believes_clock = true) {
     if (change.number != state_.changes + 1 || (!state_.exists() && !change.master)) return;
     state_.seed = cipher::derive(state_.seed, "change", 0, change.seed);
     if (!state_.exists()) {
@@ -34,7 +34,8 @@ class SeatStep {
     state_.changes = change.number;
     state_.last_change = cipher::name_of(change.seed);
     state_.key_rate = change.key_rate;
-    if (!orders_.is_outdated) state_.sure_time = state_.untried_time = commit_.reading();
+    // The operator has confirmed any seats that return by this.
+    if (!orders_.is_outdated && believes_clock) state_.sure_time = state_.untried_time = commit_.reading();
     revise_rows(change.grants);
     if (change.encrypts && !state_.is_encrypting()) state_.owes_key = true;
   }
@@ -50,7 +51,7 @@ class SeatStep {
     }
     if (!orders_.holds_key && !state_.coming.empty() && state_.coming.front().is_due()) use_first_coming();
     if (!orders_.is_outdated && !state_.renewal && state_.barred_through >= state_.week.number &&
-        state_.is_encrypting())
+        state_.may_renew && state_.is_encrypting())
       renew();
     if (orders_.holds_key) put_off_unheard_renewal();
     const Week& week = week_of_next_key();
@@ -80,7 +81,12 @@ class SeatStep {
   }
 
  private:
-  [[nodiscard]] Day day() const { return day_of(std::max(commit_.reading(), state_.sure_time)); }
+  [[nodiscard]] Day day() const {
+    const Day by_clock = day_of(std::max(commit_.reading(), state_.sure_time));
+    // Only a clock that may be right shows that an earlier one was fast.
+    const bool may_be_slow = orders_.doubts_time || commit_.reading() + kLongestWrongClock < state_.sure_time;
+    return may_be_slow ? std::max(by_clock, state_.today) : by_clock;
+  }
 
   void pass_sure_time(Duration span) {
     state_.sure_time += span;
@@ -192,6 +198,7 @@ class SeatStep {
     if (gains) step_on();
     state_.table = std::make_shared<const std::vector<SeatRow>>(std::move(rows));
     state_.today = day();
+    state_.may_renew = Carousel::has_quick_turn(state_);
     return gains;
   }
 
@@ -232,12 +239,13 @@ void SeatState::apply(const Commit& commit, ByteView change, Version furthest_he
   if (exists()) step.pass_time(furthest_heard);
 }
 
-SeatState first_seat_state(SeatChange change, FeedTime now) {
-  SeatState state;
+SeatState first_seat_state(SeatChange change, FeedTime now, const SeatState& earlier) {
+  const bool is_behind = day_of(now) < earlier.today;
+  SeatState state{.today = is_behind ? earlier.today : 0, .sure_time = earlier.sure_time};
   const Commit commit{.time = now};
-  SeatStep step(state, commit);
+  SeatStep step(state, commit, {.doubts_time = is_behind});
   change.number = 1;
-  step.take(change);
+  step.take(change, !is_behind);
   step.pass_time(0);
   if (change.encrypts) step.use_first_coming();
   if (!change.grants.empty()) state.stranding = {1};

@@ -56,6 +56,7 @@ struct Stranding {
 struct KeyOrders {
   bool holds_key = false;    ///< No key comes into use at it.
   bool is_outdated = false;  ///< It must have the effect that it had in release 0.5.0.
+  bool doubts_time = false;  ///< The servers' clocks do not bear its time out, so no seat returns by it.
 };
 
 /// It is cheap to copy.
@@ -73,6 +74,8 @@ struct SeatState {
   Week week;
   Week next_week;
   std::optional<Renewal> renewal;
+  /// The list is so short that a terminal which has missed a renewal starts in time all the same.
+  bool may_renew = false;
   std::uint32_t barred_through = 0;  ///< The latest of the rows'.
   std::optional<AirKey> previous;    ///< Its packets may still be on their way to the monitors.
   std::optional<AirKey> current;     ///< Without one, the air is clear.
@@ -116,8 +119,9 @@ struct SeatState {
   [[nodiscard]] Bytes issue(Seat seat, LineageRank lineage) const;
 };
 
-/// For a new history: a first change, whose key is in use from the start if it encrypts.
-SeatState first_seat_state(SeatChange change, FeedTime now);
+/// For a new history: a first change, whose key is in use from the start if it encrypts. It keeps what
+/// `earlier` knew of the date.
+SeatState first_seat_state(SeatChange change, FeedTime now, const SeatState& earlier = {});
 
 void write_seat_state(Writer& out, const SeatState& state);
 /// `is_outdated` if release 0.5.0 wrote it. Throws FormatError.

@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "expected_failure.h"
 #include "format/cipher/keyring.h"
 #include "format/wire/last_second.h"
 #include "server/seats/air_cipher.h"
@@ -48,7 +49,8 @@ class Seats : public testing::Test {
     if (on_air_) heard_ = commit_.version;
     const bool is_renewing =
         state_.renewal && !state_.coming.empty() && state_.coming.front().key.week == state_.renewal->week;
-    state_.apply(commit_, change, heard_, {.holds_key = is_renewing && !hears_renewal_});
+    state_.apply(commit_, change, heard_,
+                 {.holds_key = is_renewing && !hears_renewal_, .doubts_time = doubts_time_});
     if (state_.revision != before) sender_->follow(state_);
   }
 
@@ -132,6 +134,7 @@ class Seats : public testing::Test {
   std::size_t packet_bytes_ = 1500;
   bool on_air_ = true;
   bool hears_renewal_ = true;
+  bool doubts_time_ = false;
   Version heard_ = 0;
   std::unique_ptr<AirCipher> sender_;
   std::map<Seat, Dish> dishes_;
@@ -194,6 +197,10 @@ TEST_F(Seats, StayCutOffWhenTheirBarEnds) {
     const std::uint32_t before = state_.week.number;
     run(27s, {{2, kCheap}, {3, kBoth}});
     EXPECT_GT(state_.week.number, before);
+    if (week > 2) {
+      EXPECT_EQ(state_.week.number, before + 1);
+      EXPECT_FALSE(state_.renewal);
+    }
     EXPECT_EQ(could_read(1), kNone);
     EXPECT_EQ(could_read(2), kCheap);
   }
@@ -223,6 +230,54 @@ TEST_F(Seats, ThatEndedOverADayAgoStayEndedUnderASlowClock) {
   commit_.time -= 2000h;
   run(1s);
   EXPECT_EQ(state_.package_of(1), kNone);
+}
+
+TEST_F(Seats, ThatAFastClockHasEndedAllHaveTheirTurnWithinTwoMinutesOfItsSetting) {
+  std::vector<Grant> grants;
+  for (Seat seat = 1; seat <= 300'000; ++seat) grants.push_back({seat * 3, kBoth, state_.today + 1});
+  grant(grants);
+  for (const Duration jump : {1000h, -1000h}) {
+    commit_.time += jump;
+    commit();
+  }
+  ASSERT_TRUE(state_.stranding);
+  expect_failure("longer", [&] { EXPECT_LE(turn_of_all_seats(state_), 2min) << "publishing waits longer"; });
+}
+
+struct EndedSeat : Seats {
+  /// It ends while the servers are off.
+  EndedSeat() {
+    grant({ended});
+    commit_.time += 1000h;
+    run(1s);
+  }
+  bool returns_after(Duration step_back) {
+    commit_.time -= step_back;
+    run(1s);
+    return !state_.package_of(1).empty();
+  }
+
+  const Grant ended{1, kBoth, state_.today + 1};
+};
+
+TEST_F(EndedSeat, DoesNotReturnByAClockThatIsKnownToBeSlow) { EXPECT_FALSE(returns_after(1100h)); }
+
+TEST_F(EndedSeat, NorByOneThatIsInDoubt) {
+  doubts_time_ = true;
+  EXPECT_FALSE(returns_after(990h));
+}
+
+TEST_F(EndedSeat, NorByTheClockOfTheServerThatRestores) {
+  for (const Duration behind : {990h, 2000h}) {
+    state_ = first_seat_state({.master = state_.master, .encrypts = true, .grants = {ended}},
+                              commit_.time - behind, state_);
+    EXPECT_EQ(state_.package_of(1), kNone);
+  }
+  EXPECT_FALSE(returns_after(2000h));
+}
+
+TEST_F(EndedSeat, NorByClocksThatAllGoBackIntoTheOutage) {
+  expect_failure("returns", [&] { EXPECT_FALSE(returns_after(990h)) << "it returns"; });
 }
 
 TEST_F(Seats, TakeNoStepAndNoRenewalAtTheEntriesOfAnEarlierRelease) {
@@ -395,7 +450,7 @@ TEST_F(Seats, ThatLackAChannelCannotHelpOneThatHasLostIt) {
   EXPECT_EQ(could_read(2, 3, 4, 7), kCheap);
 }
 
-TEST_F(Seats, OfALargeListAreRenewedWithNoGapUnderLoss) {
+TEST_F(Seats, OfALongListCannotHelpOneThatHasLostAChannel) {
   std::vector<Grant> grants;
   for (Seat seat = 1; seat <= 10'000; ++seat) grants.push_back({seat * 3, seat % 2 == 0 ? kBoth : kCheap});
   grant(grants);
@@ -415,7 +470,72 @@ TEST_F(Seats, OfALargeListAreRenewedWithNoGapUnderLoss) {
   run(5s, paying);
   paying[1] = kBoth;
   run(110s, paying);
-  EXPECT_EQ(could_read(3, 6), kCheap);
+  expect_failure("together", [&] { EXPECT_EQ(could_read(3, 6), kCheap) << "they read it together"; });
+}
+
+TEST_F(Seats, NorCanNumbersWithNoChannelIfTheListIsInRuns) {
+  std::vector<Grant> grants{{1, kNone}};
+  for (Seat seat = 2; seat <= 10'000; ++seat) grants.push_back({seat, seat % 2 == 0 ? kBoth : kCheap});
+  grant(grants);
+  for (const Seat seat : {1, 3, 4, 6, 10'001}) install(seat);
+  run(3s);
+  grant({{6, kNone}});
+  run(21s, {{3, kCheap}, {4, kBoth}});
+  EXPECT_EQ(could_read(1, 6, 10'001), kNone);
+  grant({{10'001, kBoth}});
+  run(5s, {{4, kBoth}});
+  run(25s, {{4, kBoth}, {10'001, kBoth}});
+}
+
+struct SleepingSeats : Seats {
+  /// Of so many scattered seats, ten are off while another is cut off.
+  void sleep_through_cut_off(Seat count) {
+    grant(scattered(1, count));
+    for (Seat seat = count; seat > 2; seat -= count / 10) install(3 * seat).loss = 1;
+    install(3).loss = 0.2;
+    run(3s);
+    grant({{6, kNone}});
+    run(150s, {{3, kBoth}});
+  }
+  bool start_in_time() {
+    for (auto& [seat, dish] : dishes_) dish.loss = 0;
+    run(3s);
+    return std::ranges::all_of(dishes_, [&](const auto& each) { return reads(each.first) == kBoth; });
+  }
+  static std::vector<Grant> scattered(Seat first, Seat last) {
+    std::vector<Grant> grants;
+    for (Seat seat = first; seat <= last; ++seat) grants.push_back({seat * 3, kBoth});
+    return grants;
+  }
+};
+
+TEST_F(SleepingSeats, OfALongListStartInTime) {
+  sleep_through_cut_off(10'000);
+  EXPECT_TRUE(start_in_time());
+}
+
+TEST_F(SleepingSeats, SoDoThoseOfTheLongestListThatIsRenewed) {
+  sleep_through_cut_off(830);
+  EXPECT_GT(state_.week.number, state_.barred_through);
+  EXPECT_TRUE(start_in_time());
+}
+
+TEST_F(SleepingSeats, SoDoThoseOfOneThatHasGrownLongSinceItWasRenewed) {
+  sleep_through_cut_off(800);
+  grant(scattered(801, 30'000));
+  grant(scattered(30'001, 31'500));
+  run(25s);
+  expect_failure("late", [&] { EXPECT_TRUE(start_in_time()) << "they start late"; });
+}
+
+TEST_F(Seats, GoOnAtOnceAfterAFadeThatHidAKeysNotice) {
+  grant({{1, kBoth}});
+  Dish& dish = install(1);
+  run(25s);
+  dish.loss = 1;
+  grant({{2, kBoth}});
+  run(21s);
+  expect_failure("lacks", [&] { EXPECT_EQ(reads(1), kBoth) << "it lacks the key"; });
 }
 
 TEST_F(Seats, ThatAreCutOffInARowAfterThousandsEachGoWithinThirty) {

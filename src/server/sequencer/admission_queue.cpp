@@ -78,13 +78,39 @@ void AdmissionQueue::add(ForwardRequest request, Instant now) {
     PublisherQueue& queue = queue_for(submission);
     weight_ += submission.weight;
     const Instant latest = std::min(origin.clock.latest(submission.batch->received), request.arrived);
-    queue.batches.push_back(
-        {.submission = std::move(submission), .arrived = now, .latest = latest, .forwarded = request.made});
+    const std::size_t credit = take_credit(submission, now);
+    queue.batches.push_back({.submission = std::move(submission),
+                             .arrived = now,
+                             .latest = latest,
+                             .forwarded = request.made,
+                             .credit = credit,
+                             .taken_before = taken_});
   }
   for (const std::uint64_t stream : request.ended) {
     ended_[{request.origin, stream}] = now;
     ends_by_age_.emplace_back(now, Connection(request.origin, stream));
   }
+}
+
+void AdmissionQueue::keep_turn(const PublisherQueue& queue) {
+  const Waiting& batch = queue.batches.front();
+  const bool has_had_none = queue.served == queue.first_served;
+  const std::size_t waited =
+      has_had_none ? (taken_ - std::min(taken_, batch.taken_before)) / queues_.size() : 0;
+  Credit& credit = credits_[batch.submission.batch->publisher_id];
+  if (batch.credit + waited == 0 || credit.weight > batch.submission.weight) return;
+  credit = {batch.submission.weight, credit.earned + batch.credit + waited, batch.arrived};
+}
+
+std::size_t AdmissionQueue::take_credit(const Submission& submission, Instant now) {
+  constexpr Duration kKeptFor = std::chrono::minutes(1);
+  const auto found = credits_.find(submission.batch->publisher_id);
+  if (found == credits_.end()) return 0;
+  Credit& credit = found->second;
+  if (now - credit.arrived > kKeptFor) credit = {};
+  return 2 * submission.weight < credit.weight
+             ? 0
+             : std::min(std::exchange(credit, {}).earned, submission.weight);
 }
 
 void AdmissionQueue::forget_old_ends(Instant now) {
@@ -94,6 +120,10 @@ void AdmissionQueue::forget_old_ends(Instant now) {
     if (const auto end = ended_.find(connection); end != ended_.end() && end->second == told)
       ended_.erase(end);
   }
+}
+
+void AdmissionQueue::for_each(const std::function<void(const Waiting&)>& visit) const {
+  for (const auto& [key, queue] : queues_) std::ranges::for_each(queue.batches, std::cref(visit));
 }
 
 bool AdmissionQueue::has_ended(const Waiting& batch) const {
@@ -152,7 +182,7 @@ std::vector<Waiting> AdmissionQueue::take(std::size_t room, Instant now, const T
   std::erase_if(queues_, [](const auto& at) { return at.second.batches.empty(); });
   const Instant any_order_until = horizon(now);
   const auto finish = [](const PublisherQueue* queue) {
-    return queue->served + queue->batches.front().submission.weight;
+    return queue->served + queue->batches.front().cost();
   };
   const auto turn = [&](const PublisherQueue* queue) {
     const Waiting& batch = queue->batches.front();
@@ -187,6 +217,7 @@ std::vector<Waiting> AdmissionQueue::take(std::size_t room, Instant now, const T
   }
   if (!turns.empty()) turns.top()->batches.front().passed_over = true;
   weight_ -= total_weight(taken);
+  taken_ += total_weight(taken);
   KESTREL_ASSERT(turns.empty() || weight_ > 0);
   return taken;
 }
@@ -200,11 +231,12 @@ void AdmissionQueue::uncouple_first(PublisherQueue& queue) {
 
 void AdmissionQueue::put_back(std::vector<Waiting> batches) {
   weight_ += total_weight(batches);
+  taken_ -= std::min<std::uint64_t>(taken_, total_weight(batches));
   batches.front().passed_over = true;
   for (std::size_t left = batches.size(); left > 0; --left) {
     Waiting& batch = batches[left - 1];
     PublisherQueue& queue = queue_for(batch.submission);
-    queue.served -= std::min<std::uint64_t>(queue.served, batch.submission.weight);
+    queue.served -= std::min<std::uint64_t>(queue.served, batch.cost());
     served_ = std::min(served_, queue.served);
     queue.batches.push_front(std::move(batch));
   }
@@ -221,6 +253,7 @@ std::vector<Waiting> AdmissionQueue::take_older_than(Instant limit, std::size_t 
         uncouple_first(queue);
         continue;
       }
+      if (is_wanted) keep_turn(queue);
       (is_wanted ? taken : spared).push_back(std::move(queue.batches.front()));
       queue.batches.pop_front();
     }
@@ -232,7 +265,7 @@ std::vector<Waiting> AdmissionQueue::take_older_than(Instant limit, std::size_t 
 
 AdmissionQueue::PublisherQueue& AdmissionQueue::queue_for(const Submission& submission) {
   const auto [at, added] = queues_.try_emplace(queue_of(submission));
-  if (added) at->second.served = served_;
+  if (added) at->second.served = at->second.first_served = served_;
   return at->second;
 }
 

@@ -22,6 +22,11 @@ struct Waiting {
   std::optional<std::uint32_t> routed_under;  ///< The version of the schema for which `channels` holds.
   bool must_uncouple = false;                 ///< It is a train whose writes need a verdict each.
   std::size_t judged = 0;                     ///< Its place among the batches that were chosen with it.
+  std::size_t credit =
+      0;  ///< The part of its weight for which batches that were refused have waited already.
+  std::uint64_t taken_before = 0;  ///< The weight that had been taken from all queues when it came.
+
+  [[nodiscard]] std::size_t cost() const { return submission.weight - credit; }
 };
 
 std::vector<Waiting> uncouple(const Waiting& train);
@@ -61,9 +66,11 @@ class AdmissionQueue {
   /// Undoes the end of the last take().
   void put_back(std::vector<Waiting> batches);
   /// Takes up to `most` of the batches that arrived before `limit` and are `wanted`. That may mark a train to
-  /// be uncoupled, and is then asked of each write.
+  /// be uncoupled, and is then asked of each write. Its publisher's next batch of about the same weight keeps
+  /// the turn for which the heaviest had waited, or one that must wait past the limit would never have it.
   std::vector<Waiting> take_older_than(Instant limit, std::size_t most, const Test& wanted);
 
+  void for_each(const std::function<void(const Waiting&)>& visit) const;
   /// Whether its connection is known to have ended.
   [[nodiscard]] bool has_ended(const Waiting& batch) const;
   /// When its connection was certainly still open.
@@ -81,7 +88,13 @@ class AdmissionQueue {
  private:
   struct PublisherQueue {
     std::uint64_t served = 0;
+    std::uint64_t first_served = 0;  ///< Where it started.
     std::deque<Waiting> batches;
+  };
+  struct Credit {
+    std::size_t weight = 0;  ///< Of the batch that earned it.
+    std::size_t earned = 0;
+    Instant arrived;
   };
   struct Origin {
     Ticket last_ticket = 0;
@@ -91,6 +104,8 @@ class AdmissionQueue {
   };
 
   void uncouple_first(PublisherQueue& queue);
+  void keep_turn(const PublisherQueue& queue);
+  std::size_t take_credit(const Submission& submission, Instant now);
   void forget_old_ends(Instant now);
   PublisherQueue& queue_for(const Submission& submission);
   /// Batches that were sent until then may go in any order.
@@ -98,7 +113,9 @@ class AdmissionQueue {
 
   std::map<QueueKey, PublisherQueue> queues_;
   std::map<OriginId, Origin> origins_;
+  std::map<PublisherId, Credit> credits_;
   std::uint64_t served_ = 0;  ///< Where a queue that was idle starts, so that it has saved up nothing.
+  std::uint64_t taken_ = 0;
   std::size_t weight_ = 0;
   /// When each was last said to have, for as long as a batch may wait.
   std::map<Connection, Instant> ended_;

@@ -19,6 +19,7 @@ bool changes_anything(const Batch& batch, const RetryTable& retries) {
 
 void ClosedConnections::begin_version() {
   writes_.begin_version();
+  racing_.begin_version();
   waiting_from_ = Instant::max();
 }
 
@@ -27,7 +28,9 @@ ClosedConnections::Verdict ClosedConnections::judge(const Waiting& batch, const 
   if (!changes_anything(*batch.submission.batch, retries)) return kMayCommit;
   const bool nameless = batch.submission.batch->publisher.empty();
   if (nameless && batch.latest > waiting_from_) return kWaits;
-  const Verdict verdict = queue.has_ended(batch) ? judge_closed(batch, queue) : judge_open(batch, queue, now);
+  Verdict verdict = kWaits;
+  if (!batch.submission.batch->opening || now - batch.arrived >= kRaceWait)
+    verdict = queue.has_ended(batch) ? judge_closed(batch, queue, now) : judge_open(batch, queue, now);
   if (verdict != kWaits) return verdict;
   if (now - queue.origin_heard(batch) > kMostLag) return kUnvouched;
   if (nameless) waiting_from_ = batch.latest;
@@ -39,9 +42,10 @@ bool ClosedConnections::may_undo(const Waiting& batch, const Moment& open, Recen
          writes_.forgotten_after(batch, open) || writes_.written_after(batch, open, least);
 }
 
-ClosedConnections::Verdict ClosedConnections::judge_closed(const Waiting& batch,
-                                                           const AdmissionQueue& queue) {
-  if (!may_undo(batch, queue.open_until(batch), RecentWrites::Stage::kChosen)) return kMayCommit;
+ClosedConnections::Verdict ClosedConnections::judge_closed(const Waiting& batch, const AdmissionQueue& queue,
+                                                           Instant now) {
+  if (!may_undo(batch, queue.open_until(batch), RecentWrites::Stage::kChosen))
+    return racing_.gives_way(batch, queue, now) ? kClosed : kMayCommit;
   // The request that follows its own ties the two clocks closer, which may clear it.
   return queue.last_word(batch).at_origin == batch.forwarded ? kWaits : kClosed;
 }

@@ -62,8 +62,9 @@ struct Entry {
   std::optional<std::vector<std::string>> silent_publishers;
   /// What its batches wrote, for the next broadcaster. Older entries do not say.
   std::optional<std::vector<Footprint>> footprints;
-  Bytes seat_change;       ///< From encode_seat_change, or empty.
-  bool holds_key = false;  ///< No monitor has heard all of the next key, so it does not come into use yet.
+  Bytes seat_change;         ///< From encode_seat_change, or empty.
+  bool holds_key = false;    ///< No monitor has heard all of the next key, so it does not come into use yet.
+  bool doubts_time = false;  ///< The servers' clocks do not bear its time out.
   bool is_outdated =
       false;  ///< A release before 0.6.0 wrote it, and it must have the effect that it had then.
 

@@ -159,6 +159,10 @@ void LedgerDraft::list(loads::SourceNumber source, const std::string& key, const
   Listers listers = is_marked ? Listers() : before.listers;
   for (const SeriesId series : claim.adopted) std::erase(listers, series);
   listers = sources_.value().resolve(listers);
+  // A share takes no turn, so it must not undo a later roll.
+  if (claim.kind == SourceClaim::Kind::kShare &&
+      std::ranges::none_of(listers, [&](SeriesId id) { return is_of_source(id, source); }))
+    return;
   if (claim.kind != SourceClaim::Kind::kImport) {
     // Whoever left the key to somebody else has no more say in it.
     std::erase_if(listers, [&](SeriesId id) {
@@ -198,7 +202,8 @@ void LedgerDraft::drop(loads::SourceNumber source, const std::string& key, const
   if (!others.empty()) return;
   const bool is_spared = kind == kDoubt || (kind == kDrop && marked && marked->is_spared);
   now = {kind != kDelete,
-         {Membership{.source = source, .dropped = loads_.today, .is_spared = is_spared}.id()}};
+         {Membership{.source = source, .dropped = loads_.today, .is_loaded = true, .is_spared = is_spared}
+              .id()}};
   if (kind == kDelete) {
     consequences_.push_back({.kind = Command::Kind::kDelete, .key = key});
   } else {

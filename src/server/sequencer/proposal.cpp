@@ -6,7 +6,6 @@
 #include "format/report_codec/report_lanes.h"
 #include "format/report_codec/section_codec.h"
 #include "server/sequencer/capacity.h"
-#include "server/store/record_checks.h"
 #include "server/store/sharing.h"
 
 namespace kestrel::sequencer {
@@ -16,17 +15,6 @@ using Status = publishers::Receipt::Status;
 
 bool follows(std::uint64_t sequence, std::optional<std::uint64_t> last) {
   return last && sequence == *last + 1;
-}
-
-/// Ticks go on for a key that has been delisted. If each showed only in its turn, it would cost its publisher
-/// a round trip.
-std::optional<publishers::Receipt> foreseen_refusal(const Batch& batch, const store::ChannelStores& store) {
-  for (const CommandView command : batch.commands) {
-    if (command.kind == Command::Kind::kSet && !command.may_list && !command.keeps_listing &&
-        !store.has(command.key))
-      return refusal(Status::kRejected, store::refusal_to_list(command.key));
-  }
-  return std::nullopt;
 }
 
 }  // namespace
@@ -110,7 +98,7 @@ void ProposalBuilder::decide(const Waiting& waiting, std::vector<CommandResult>*
   } else if (key && !follows(key->sequence, last_in(key->run))) {
     const std::optional<std::uint64_t> last = last_in(key->run);
     decision.receipt =
-        (last ? foreseen_refusal(batch, store_) : std::nullopt).value_or(out_of_turn(*key, last));
+        (last ? foresight_.refusal_of(batch, store_) : std::nullopt).value_or(out_of_turn(*key, last));
   } else {
     if (planned != nullptr) ledger_.follow(batch, *planned, planner_);
     decision = decision_of(submission, planned != nullptr ? acknowledge(std::move(*planned)) : plan(batch),
@@ -137,7 +125,7 @@ std::optional<std::uint64_t> ProposalBuilder::last_in(const RunName& run) const 
 }
 
 std::optional<publishers::Receipt> ProposalBuilder::repeat(const RetryKey& key, const Batch& batch) const {
-  if (std::optional<publishers::Receipt> first = answer_to_repeat(retries_, batch)) return first;
+  if (std::optional<publishers::Receipt> first = answer_to_repeat(retries_, batch, &store_)) return first;
   const std::optional<std::size_t> place = place_of(key);
   if (!place && key.sequence > 0) return std::nullopt;
   std::optional<publishers::Receipt> refused = refuse_restart(retries_, key, batch);

@@ -5,6 +5,7 @@
 
 #include "format/report_codec/forms.h"
 #include "server/sequencer/admission_queue.h"
+#include "server/sequencer/foresight.h"
 #include "server/sequencer/ledger_draft.h"
 #include "server/sequencer/repeats.h"
 #include "server/store/planner.h"
@@ -110,6 +111,7 @@ class ProposalBuilder {
   std::vector<Decision> decisions_;
   std::map<RunName, std::map<std::uint64_t, std::size_t>> sequenced_;  ///< Places in `decisions_`.
   std::uint32_t position_ = 0;
+  Foresight foresight_;
   std::size_t bytes_read_ = 0;
   std::size_t rejected_ = 0;
 };

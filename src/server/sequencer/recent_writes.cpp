@@ -19,6 +19,10 @@ bool RecentWrites::Sending::may_follow(OriginId origin, const Moment& since) con
 }
 
 bool RecentWrites::Sending::rivals(const Waiting& batch, const Moment& since) const {
+  const std::optional<Opening>& opening = batch.submission.batch->opening;
+  if (opening && connection.first == batch.submission.origin && accepted < opening->accepted &&
+      received <= opening->likely_open)
+    return false;
   return latest != Instant::min() && connection != batch.submission.connection() &&
          may_follow(batch.submission.origin, since);
 }
@@ -36,13 +40,14 @@ void RecentWrites::begin_version() {
   chosen_.clear();
 }
 
-void RecentWrites::chosen(const Waiting& batch) {
+void RecentWrites::chosen(const Waiting& batch, bool is_closed) {
   const Submission& submission = batch.submission;
   const Batch& written = *submission.batch;
   if (!has_writes(written)) return;
 
   std::deque<NotedBatch>& of_origin = batches_[submission.origin];
-  const Sending sending{submission.connection(), written.received, batch.latest};
+  const Sending sending{submission.connection(), written.received, batch.latest,
+                        is_closed && written.opening ? written.opening->accepted : Instant::max()};
   const Sending earlier = of_origin.empty() ? sending : of_origin.back().bound;
   const Sending bound{sending.connection, std::max(earlier.received, sending.received),
                       std::max(earlier.latest, sending.latest)};

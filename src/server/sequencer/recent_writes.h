@@ -18,11 +18,12 @@ class RecentWrites {
 
   /// Drops the batches that were chosen and did not commit.
   void begin_version();
-  void chosen(const Waiting& batch);
+  void chosen(const Waiting& batch, bool is_closed = false);
   void committed(const Waiting& batch);
 
   /// Whether another connection of its publisher has written one of the same fields, and may have sent that
-  /// after `since`.
+  /// after `since`. Connections to one server that each closed before any reply to a write are taken in the
+  /// order of their handshakes, unless the kernel's dates show otherwise.
   [[nodiscard]] bool written_after(const Waiting& batch, const Moment& since, Stage least = Stage::kChosen);
   /// The same for the writes whose keys are forgotten, which may have been any.
   [[nodiscard]] bool forgotten_after(const Waiting& batch, const Moment& since) const;
@@ -34,6 +35,7 @@ class RecentWrites {
     Connection connection;
     Instant received;  ///< By its origin's clock.
     Instant latest = Instant::min();
+    Instant accepted = Instant::max();  ///< Its connection, if that closed before any reply to a write.
 
     /// `since` is a time at `origin`.
     [[nodiscard]] bool may_follow(OriginId origin, const Moment& since) const;

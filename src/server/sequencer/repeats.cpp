@@ -17,6 +17,28 @@ publishers::Receipt already_committed(const RetryTable& retries, const RetryKey&
                    publishers::kCommittedCode);
 }
 
+bool is_in_effect(const Command& command, const store::ChannelStores& store) {
+  if (command.kind == Command::Kind::kRead) return true;
+  const Row row = store.row_of(command.key);
+  if (row.empty()) return command.kind != Command::Kind::kSet;
+  return command.kind != Command::Kind::kDelete &&
+         std::ranges::all_of(command.fields, [&](const auto& field) {
+           return field.first < row.size() && row[field.first] == field.second;
+         });
+}
+
+bool is_in_effect(const Batch& batch, const store::ChannelStores& store) {
+  // Nothing has admitted this work.
+  constexpr std::size_t kMostCompared = 4096;
+  if (batch.commands.size() > kMostCompared || batch.reopens || !batch.load_steps.empty() ||
+      !batch.claims.empty())
+    return false;
+  for (const Command command : batch.commands) {  // NOLINT(readability-use-anyofallof): it is no range
+    if (!is_in_effect(command, store)) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 std::optional<RetryKey> retry_key_of(const Batch& batch) {
@@ -24,11 +46,20 @@ std::optional<RetryKey> retry_key_of(const Batch& batch) {
   return RetryKey{{batch.publisher_id, batch.sequence->first}, batch.sequence->second, batch.digest};
 }
 
-std::optional<publishers::Receipt> answer_to_repeat(const RetryTable& retries, const Batch& batch) {
+std::optional<publishers::Receipt> answer_to_repeat(const RetryTable& retries, const Batch& batch,
+                                                    const store::ChannelStores* store) {
   const std::optional<RetryKey> key = retry_key_of(batch);
   if (!key || !retries.committed(*key)) return std::nullopt;
   if (std::optional<publishers::Receipt> refused = refuse_restart(retries, *key, batch)) return refused;
   if (retries.conflicts(*key)) return conflict();
+  const bool is_known = retries.digest(*key) && !retries.is_self_chosen(key->run);
+  if (!is_known && (store == nullptr || !is_in_effect(batch, *store))) {
+    return rejection(
+        "this number is used, and the feed cannot tell whether by this batch: send KESTREL.OPEN, and number "
+        "batches from 1 under the id that it gives. This try changed nothing, but an earlier one may have "
+        "committed",
+        publishers::kNoRunCode);
+  }
   if (const Bytes* first = retries.receipt(*key)) return decode_receipt(*first, batch.commands.size());
   return already_committed(retries, *key, "is too old to repeat");
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "server/sequencer/retry_table.h"
+#include "server/store/channel_stores.h"
 
 namespace kestrel::sequencer {
 
@@ -9,7 +10,9 @@ std::optional<RetryKey> retry_key_of(const Batch& batch);
 
 /// The answer to a batch whose number has been committed already, if it has. It has the first batch's
 /// results, but no more of them than this one has commands. One with other commands gets `conflict`.
-std::optional<publishers::Receipt> answer_to_repeat(const RetryTable& retries, const Batch& batch);
+/// One that cannot be told from a new batch is called committed only if `store` has all its values.
+std::optional<publishers::Receipt> answer_to_repeat(const RetryTable& retries, const Batch& batch,
+                                                    const store::ChannelStores* store = nullptr);
 /// The same for a repeat of a batch in the version being planned.
 publishers::Receipt answer_to_repeat(const publishers::Receipt& first, const Batch& batch);
 /// For a batch whose number has committed with other commands.

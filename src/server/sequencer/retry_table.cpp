@@ -7,6 +7,9 @@
 namespace kestrel::sequencer {
 namespace {
 
+/// At a limit, one such part of the largest holding goes at once.
+constexpr std::size_t kShedParts = 32;
+
 std::size_t cost_of(const KeptReceipt& receipt) {
   constexpr std::size_t kBookkeepingBytes = 48;
   return receipt.bytes.size() + kBookkeepingBytes + (receipt.digest == 0 ? 0 : sizeof receipt.digest);
@@ -37,8 +40,15 @@ bool RetryTable::committed(const RetryKey& key) const {
 }
 
 bool RetryTable::conflicts(const RetryKey& key) const {
-  const KeptReceipt* kept = find(key);
-  return kept != nullptr && known_to_differ(kept->digest, key.digest);
+  return known_to_differ(digest(key).value_or(0), key.digest);
+}
+
+std::optional<BatchDigest> RetryTable::digest(const RetryKey& key) const {
+  if (const KeptReceipt* kept = find(key)) return kept->digest;
+  if (!committed(key)) return std::nullopt;
+  const Run& run = runs_.at(key.run);
+  const std::uint64_t back = run.last - key.sequence - run.receipts.size();
+  return back < run.digests.size() ? std::optional(run.digests[run.digests.size() - 1 - back]) : std::nullopt;
 }
 
 const Bytes* RetryTable::receipt(const RetryKey& key) const {
@@ -65,6 +75,10 @@ void RetryTable::remember(const RetryKey& key, const Bytes& receipt) {
   if (run->second.receipts.size() > kMostReceiptsInRun) drop_oldest_receipt(*run);
   if (runs_.size() > kMostRuns) forget_idlest_run();
   while (bytes_ > kMostBytes) shed_receipts();
+  while (digests_ > kMostDigests) {
+    const auto& [count, name] = *by_digests_.rbegin();
+    drop_digests(*runs_.find(name), 1 + count / kShedParts);
+  }
 }
 
 RetryTable::ByAge& RetryTable::kind_of(const Runs::value_type& run) {
@@ -84,7 +98,7 @@ RetryTable::Runs::iterator RetryTable::insert(RunName name, Run run) {
 
 void RetryTable::advance(Runs::value_type& run, std::uint64_t sequence) {
   // In an older release's entries, a name that was forgotten may start again.
-  while (sequence != run.second.last + 1 && !run.second.receipts.empty()) drop_oldest_receipt(run);
+  if (sequence != run.second.last + 1) drop_batches(run);
   ByAge::node_type node = kind_of(run).extract({run.second.used_at, run.first.id});
   run.second.last = sequence;
   node.value().first = run.second.used_at = uses_;
@@ -106,16 +120,36 @@ void RetryTable::drop_oldest_receipt(Runs::value_type& run) {
   set_held(by_bytes_, run.first.publisher, holding.bytes, holding.bytes - cost_of(receipts[0]));
   bytes_ -= cost_of(receipts[0]);
   ByAge::node_type node = holding.by_oldest_receipt.extract({receipts[0].place, run.first.id});
+  add_digest(run, receipts[0].digest);
   receipts.pop_front();
   if (receipts.empty()) return;
   node.value().first = receipts[0].place;
   holding.by_oldest_receipt.insert(std::move(node));
 }
 
+void RetryTable::add_digest(Runs::value_type& run, BatchDigest digest) {
+  by_digests_.erase({run.second.digests.size(), run.first});
+  run.second.digests.push_back(digest);
+  ++digests_;
+  by_digests_.emplace(run.second.digests.size(), run.first);
+}
+
+void RetryTable::drop_digests(Runs::value_type& run, std::size_t count) {
+  auto& digests = run.second.digests;
+  by_digests_.erase({digests.size(), run.first});
+  for (digests_ -= count; count > 0; --count) digests.pop_front();
+  if (!digests.empty()) by_digests_.emplace(digests.size(), run.first);
+}
+
+void RetryTable::drop_batches(Runs::value_type& run) {
+  while (!run.second.receipts.empty()) drop_oldest_receipt(run);
+  drop_digests(run, run.second.digests.size());
+}
+
 void RetryTable::forget(const RunName& name) {
   const auto run = runs_.find(name);
   if (run == runs_.end()) return;
-  while (!run->second.receipts.empty()) drop_oldest_receipt(*run);
+  drop_batches(*run);
   kind_of(*run).erase({run->second.used_at, name.id});
   runs_.erase(run);
   Holding& holding = holdings_.at(name.publisher);
@@ -130,10 +164,9 @@ void RetryTable::forget_idlest_run() {
 }
 
 void RetryTable::shed_receipts() {
-  constexpr std::size_t kParts = 32;
   const PublisherId publisher = by_bytes_.rbegin()->second;
   const Holding& holding = holdings_.at(publisher);
-  for (const std::size_t most = bytes_ - holding.bytes / kParts; bytes_ >= most;)
+  for (const std::size_t most = bytes_ - holding.bytes / kShedParts; bytes_ >= most;)
     drop_oldest_receipt(*runs_.find({publisher, holding.by_oldest_receipt.begin()->second}));
 }
 
@@ -151,6 +184,8 @@ void RetryTable::write(Writer& out) const {
       out.sized(run.receipts[at].bytes);
       out.fixed(run.receipts[at].digest);
     }
+    out.varint(run.digests.size());
+    for (std::size_t at = 0; at < run.digests.size(); ++at) out.fixed(run.digests[at]);
   }
 }
 
@@ -178,6 +213,8 @@ void RetryTable::read_run(Reader& in, std::uint8_t format) {
     if (!of_number_zero)
       add_receipt(run, {{receipt.begin(), receipt.end()}, run.second.used_at - back, digest});
   }
+  for (auto left = format >= 6 ? in.bounded(kMostDigests) : 0; left > 0; --left)
+    add_digest(run, in.fixed<BatchDigest>());
   if (has_runs) return;
   // The name's first number, and the digests of its numbers 0 and 1.
   if (has_places) in.varint();

@@ -94,7 +94,8 @@ TEST(RetryTable, AServerThatStartsFromACheckpointDropsWhatTheOthersDrop) {
   RetryTable restarted;
   for (std::size_t step = 0; step < 100'000; ++step) {
     if (step % 30'000 == 0) restarted = reopened(running);
-    RetryKey next = key(random() % 3, random() % (step / 4 + 1), 0);
+    const auto run = random() % (step / 4 + 1);
+    RetryKey next = key(random() % 3, run, 0);
     if (const std::optional<std::uint64_t> last = running.last(next.run)) next.sequence = *last + 1;
     const Bytes receipt(random() % 4000);
     running.remember(next, receipt);

@@ -1,7 +1,6 @@
 // Only the log creates a run, and a batch of any other is never taken for new.
 #include <gmock/gmock.h>
 
-#include "expected_failure.h"
 #include "server/sequencer/sequencer.h"
 #include "server/sequencer/server_state.h"
 #include "server/store/test_support.h"
@@ -124,8 +123,10 @@ TEST_F(Runs, OneVersionOpensOnlyASmallPartOfTheTable) {
 
 TEST_F(Runs, AStoredNameGoesOnUpwardsAndItsLaterNumbersApplyOnce) {
   store_name(3);
+  commit({{.commands = {store_testing::set_bid("A", 3)}}});
   EXPECT_THAT(commit({bid_in("name", 3, 3), bid_in("name", 3, 30)}), ElementsAre("OK", "CONFLICT"));
-  EXPECT_EQ(bid(), Value(99));
+  EXPECT_EQ(decode_receipt(entry.outcomes[0].receipt).version, 1);
+  EXPECT_EQ(bid(), Value(3));
   EXPECT_THAT(commit({bid_in("name", 4, 4), bid_in("name", 5, 5), bid_in("name", 4, 4)}),
               ElementsAre("OK", "OK", "OK"));
   EXPECT_EQ(bid(), Value(5));
@@ -145,8 +146,22 @@ TEST_F(Runs, APublisherThatStartsAgainUnderAStoredNameGetsNoReceipt) {
 
 TEST_F(Runs, NorDoesOneWhoseSecondBatchComesFirstOnAnotherConnection) {
   store_name(3);
-  const auto replies = commit({bid_in("name", 2, 2)});
-  expect_failure("old receipt", [&] { EXPECT_NE(replies.at(0), "OK") << "it gets the old receipt"; });
+  EXPECT_THAT(commit({bid_in("name", 2, 2)}), ElementsAre("NORUN"));
+  EXPECT_EQ(bid(), Value(99));
+}
+
+TEST_F(Runs, OtherCommandsAreNeverCalledCommittedHoweverOldTheirNumber) {
+  constexpr std::int64_t kLast = RetryTable::kMostReceiptsInRun + RetryTable::kMostDigests + 10;
+  constexpr std::int64_t kWithoutReceipt = 100'000;
+  const std::string run = open();
+  commit({bid_in(run, 1, 1)});
+  for (std::uint64_t sequence = 2; sequence <= kLast; ++sequence)
+    state.retries.remember({{kAnonymous, run}, sequence, sequence}, {});
+  state = decode_server_state(encode_server_state(state));
+  EXPECT_THAT(commit({bid_in(run, kWithoutReceipt, kWithoutReceipt), bid_in(run, kWithoutReceipt, 7),
+                      bid_in(run, 1, 1), bid_in(run, 1, 7)}),
+              ElementsAre("COMMITTED", "CONFLICT", "COMMITTED", "NORUN"));
+  EXPECT_THAT(commit({bid_in(run, kLast + 1, 8)}), ElementsAre("OK"));
 }
 
 TEST_F(Runs, AStoredNameEndsAtItsRestartWhateverConnectionFollows) {

@@ -23,6 +23,12 @@ Decision decide(const Waiting& batch, publishers::Receipt receipt) {
 
 bool reads(const Waiting& batch) { return batch.submission.batch->commands.reads() > 0; }
 
+/// Wherever it waited since it reached a server's machine, it says nothing of the present.
+bool is_old_ping(const Waiting& waiting) {
+  const Batch& batch = *waiting.submission.batch;
+  return batch.alive && waiting.arrived - waiting.latest > kMostLag && !has_writes(batch);
+}
+
 double share(std::size_t part, std::size_t whole) {
   return static_cast<double>(part) / static_cast<double>(std::max<std::size_t>(whole, 1));
 }
@@ -153,7 +159,8 @@ void Sequencer::account(Proposal& proposal, const Admission& admission, Instant 
     closed_connections_.committed(proposal.spent[at]);
     const Batch& batch = *committed.emplace_back(&proposal.spent[at].submission)->batch;
     const bool is_repeat = batch.sequence && !proposal.decisions[at].remember;
-    if (!is_repeat) publishers::note_sign_of_life(proposal.signs_of_life, batch);
+    if (!is_repeat && !is_old_ping(proposal.spent[at]))
+      publishers::note_sign_of_life(proposal.signs_of_life, batch);
     // Only its digest shows that a repeat names the keys that its first try did.
     const bool names_its_keys = !is_repeat || (batch.digest != 0 && !batch.spoilt);
     if (proposal.changes.size() > 1 && names_its_keys)
@@ -204,7 +211,7 @@ std::vector<Waiting> Sequencer::choose(const store::ChannelStores& store, const 
     if (weight > 0 && weight + batch.submission.weight > std::min(most_weight_, admission.budget))
       return false;
     weight += batch.submission.weight;
-    if (verdict == kMayCommit) closed_connections_.chosen(batch);
+    if (verdict == kMayCommit) closed_connections_.chosen(batch, waiting_);
     verdicts.push_back(verdict);
     return true;
   };
@@ -279,7 +286,7 @@ bool Sequencer::uncouple_where(std::vector<Waiting>& batches, const store::Chann
     } else {
       for (Waiting& write : uncouple(batch)) {
         route(write, store);
-        closed_connections_.chosen(batches.emplace_back(std::move(write)));
+        closed_connections_.chosen(batches.emplace_back(std::move(write)), waiting_);
         ++uncoupled;
       }
     }
@@ -419,12 +426,15 @@ std::string Sequencer::hindrance(ChannelSet channels, const Schema& schema,
 void Sequencer::refuse_overdue(Proposal& proposal, const store::ChannelStores& store,
                                const RetryTable& retries, const Admission& admission, Instant now) {
   std::string reason = hindrance(store.channels(), store.schema(), admission);
-  ChannelSet hindered = admission.closed.empty() ? closed_channels(admission) : ChannelSet::every();
-  hindered |= short_of_room_;
+  const ChannelSet closed = admission.closed.empty() ? closed_channels(admission) : ChannelSet::every();
+  const ChannelSet hindered = closed | short_of_room_;
   // Those of other channels only wait behind these, and get their turn once these have gone.
   const auto is_overdue = [&](Waiting& batch) {
     route(batch, store);
-    if (now - batch.arrived > kQueueWaitLimit || hindered.covers(store.channels())) return true;
+    if (now - batch.arrived > kQueueWaitLimit) return true;
+    // Its turn has come at last, and the room that it needs may take longer than the usual wait to gather.
+    if (batch.passed_over && batch.credit > 0 && !batch.channels.meets(closed)) return false;
+    if (hindered.covers(store.channels())) return true;
     const bool is_hindered = batch.channels.meets(hindered);
     batch.must_uncouple = batch.submission.batch->is_train && is_hindered && !hindered.covers(batch.channels);
     return is_hindered;
@@ -439,7 +449,7 @@ void Sequencer::refuse_overdue(Proposal& proposal, const store::ChannelStores& s
     // While publishing is closed the log may not be trimmed, so no rows go into it.
     const bool may_log = admission.closed.empty() ? !awaits_log(batch, now) : !reads(batch);
     if (bytes <= most_bytes && may_log && !batch.submission.batch->spoilt)
-      first = answer_to_repeat(retries, *batch.submission.batch);
+      first = answer_to_repeat(retries, *batch.submission.batch, &store);
     if (first) {
       bytes += batch.submission.weight + bytes_read_by(*first);
       drop_unasked_rows(*first, *batch.submission.batch);

@@ -47,7 +47,8 @@ class SequencerTest : public testing::Test {
   Batch noise(const std::string& publisher, std::size_t records) {
     Batch batch{publisher};
     while (batch.commands.size() < records) {
-      batch.commands.push_back(set_bid(numbered_key(random() % 5000), static_cast<std::int64_t>(random())));
+      const auto bid = static_cast<std::int64_t>(random());
+      batch.commands.push_back(set_bid(numbered_key(random() % 5000), bid));
     }
     return batch;
   }

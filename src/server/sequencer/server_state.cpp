@@ -10,7 +10,7 @@ void ServerState::apply(const Entry& entry) {
   if (entry.silent_publishers) silent_publishers = *entry.silent_publishers;
   if (entry.controls) controls = *entry.controls;
   seats.apply(entry.commit, entry.seat_change, furthest_heard(entry.watermarks()),
-              {entry.holds_key, entry.is_outdated});
+              {entry.holds_key, entry.is_outdated, entry.doubts_time});
   for (const Outcome& outcome : entry.outcomes) {
     if (outcome.remember) retries.remember(*outcome.remember, outcome.receipt);
   }
@@ -24,7 +24,7 @@ publishers::Silence ServerState::silence_after(const Entry& entry) const {
   publishers::Silence after = silence;
   after.inherit(controls.publishers);
   const publishers::PublisherTable& table = entry.controls ? entry.controls->publishers : controls.publishers;
-  after.pass(entry.commit.reading(), entry.signs_of_life, table, silent_publishers);
+  after.pass(entry.commit.reading(), entry.signs_of_life, table, silent_publishers, entry.is_outdated);
   return after;
 }
 

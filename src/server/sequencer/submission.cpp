@@ -12,6 +12,15 @@ void write_instant(Writer& out, Instant time) {
 }
 Instant read_instant(Reader& in) { return Instant(Duration(in.bounded(INT64_MAX / 4))); }
 
+void write_opening(Writer& out, const Opening& opening) {
+  write_instant(out, opening.accepted);
+  write_instant(out, opening.likely_open);
+  out.varint(std::clamp<std::int64_t>(opening.wall.time_since_epoch().count(), 0, INT64_MAX / 2));
+}
+Opening read_opening(Reader& in) {
+  return {read_instant(in), read_instant(in), FeedTime(Duration(in.bounded(INT64_MAX / 2)))};
+}
+
 void write_batch(Writer& out, const Batch& batch) {
   out.text(batch.publisher);
   out.varint(batch.sequence ? 1 : 0);
@@ -33,8 +42,9 @@ void write_batch(Writer& out, const Batch& batch) {
   out.varint(batch.rights);
   out.text(batch.utc_offset);
   out.varint(batch.publisher_id);
-  out.varint((batch.alive ? 1 : 0) + (batch.reopens ? 2 : 0));
+  out.varint((batch.alive ? 1 : 0) + (batch.reopens ? 2 : 0) + (batch.opening ? 4 : 0));
   if (batch.reopens) out.varint(batch.reopens->time_since_epoch().count());
+  if (batch.opening) write_opening(out, *batch.opening);
 }
 
 Batch read_batch(Reader& in) {
@@ -61,9 +71,10 @@ Batch read_batch(Reader& in) {
   batch.rights = in.varint();
   batch.utc_offset = in.text();
   batch.publisher_id = in.varint();
-  const std::uint64_t presence = in.bounded(3);
+  const std::uint64_t presence = in.bounded(7);
   batch.alive = (presence & 1U) != 0;
   if ((presence & 2U) != 0) batch.reopens = FeedTime(Duration(in.bounded(INT64_MAX)));
+  if ((presence & 4U) != 0) batch.opening = read_opening(in);
   return batch;
 }
 

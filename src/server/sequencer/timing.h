@@ -13,6 +13,8 @@ inline constexpr Duration kHoldLimit = std::chrono::seconds(4);
 inline constexpr Duration kEndedHoldLimit = kTakeoverTimeout;
 /// A write that may have been held up while another committed waits this long, for a close that trails it.
 inline constexpr Duration kCloseGrace = std::chrono::milliseconds(50);
+/// A connection's first writes wait this long, for its close and for any write that races them.
+inline constexpr Duration kRaceWait = std::chrono::milliseconds(10);
 /// A write may have been held up if it came this long after its connection was last known to be open. That is
 /// never longer than TCP's least wait before it sends again, since a round trip may have been held up too.
 constexpr Duration doubtful_silence(Duration round_trip) {

@@ -34,6 +34,9 @@ FixedSettings fixed_settings_of(const ServerConfig& config) {
       {"air.dscp", std::to_string(air.dscp)},
       {"air.destinations", ""},
       {"air.unwatched", ""},
+      {"air.terminals_on_group", fmt::to_string(air.terminals_on_group)},
+      {"air.uplink", std::to_string(static_cast<int>(air.uplink))},
+      {"witnesses", ""},
       {"air.monitor", spelled(air.monitor)},
       {"air.link_delay_ms", std::to_string(air.link_delay.count())},
       {"tls.authority", config.tls ? with_contents(config.tls->authority) : ""},
@@ -44,6 +47,11 @@ FixedSettings fixed_settings_of(const ServerConfig& config) {
     settings["air.destinations"] += relay.to_string() + " ";
   for (const config::HostPort& address : air.unwatched)
     settings["air.unwatched"] += address.to_string() + " ";
+  for (const Witness& it : config.witnesses) {
+    settings["witnesses"] += fmt::format(
+        "{} {} {} {} {}\n", it.name, it.address.to_string(), it.behind ? it.behind->to_string() : "",
+        it.authority ? with_contents(*it.authority) : "", it.token_file ? with_contents(*it.token_file) : "");
+  }
   if (config.servers_revision > 0) return settings;  // The log has the servers.
   for (const ServerAddress& it : config.servers) {
     settings["servers"] += fmt::format("{} {} {} {} {} {} {} {}\n", it.name, it.site, it.host, it.resp_port,

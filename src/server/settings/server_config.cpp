@@ -136,7 +136,7 @@ AirConfig read_air(const config::SettingsTable& table) {
                     "terminals_on_group", "uplink", "monitor", "link_delay_ms", "rate_bits_per_s",
                     "max_packet_bytes", "terminal_cache_bytes", "design_loss", "history_share", "hot_records",
                     "hot_period_s", "hot_share", "repair_window_s", "repair_share", "first_repair_speed",
-                    "other_repair_speed", "channel_step", "caps", "terminals", "unwatched",
+                    "other_repair_speed", "channel_step", "caps", "terminals", "unwatched", "optional",
                     // The settings files of 0.2.0 may have these two, which have no effect.
                     "first_read_weight", "warm_up_s"});
   AirConfig air;
@@ -160,6 +160,13 @@ AirConfig read_air(const config::SettingsTable& table) {
   for (const config::HostPort& address : air.unwatched) {
     if (std::ranges::count(air.destinations, address) == 0)
       table.refuse("unwatched", "wanted some of the air's `destinations`, found " + address.to_string());
+  }
+  air.optional = table.addresses("optional");
+  for (const config::HostPort& address : air.optional) {
+    if (std::ranges::count(air.destinations, address) == 0 &&
+        !(air.multicast && air.multicast->address == address))
+      table.refuse("optional",
+                   "wanted some of the air's `destinations` or its `group`, found " + address.to_string());
   }
   air.link_delay = config::read_link_delay(table);
   if (!air.multicast && air.destinations.empty()) {
@@ -306,14 +313,21 @@ void check_room_for_channels(const broadcast::AirSettings& air, const ChannelTab
                                table.count(), table.count() * kLeastRate, air.rate_bits_per_second));
 }
 
+std::optional<std::string> unknown_channel(const broadcast::AirSettings& air, const ChannelTable& table) {
+  std::set<std::string> names;
+  for (const auto& [name, cap] : air.channel_caps) names.insert(name);
+  for (const broadcast::TerminalKind& kind : air.terminal_kinds)
+    names.insert(kind.channels.begin(), kind.channels.end());
+  const auto unknown =
+      std::ranges::find_if(names, [&](const std::string& name) { return !table.find(name); });
+  return unknown != names.end() ? std::optional(*unknown) : std::nullopt;
+}
+
 void check_channel_names(const broadcast::AirSettings& air, const ChannelTable& table) {
-  const auto check = [&](const std::string& name) {
-    if (table.find(name)) return;
-    throw InputError(fmt::format("the settings name the channel {}, but the feed's are {}", in_quotes(name),
+  if (const std::optional<std::string> name = unknown_channel(air, table)) {
+    throw InputError(fmt::format("the settings name the channel {}, but the feed's are {}", in_quotes(*name),
                                  table.names_of(table.all())));
-  };
-  for (const auto& [name, cap] : air.channel_caps) check(name);
-  for (const broadcast::TerminalKind& kind : air.terminal_kinds) std::ranges::for_each(kind.channels, check);
+  }
 }
 
 }  // namespace kestrel::settings

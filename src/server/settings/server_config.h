@@ -30,6 +30,7 @@ struct AirConfig {
   int dscp = 0;
   std::vector<config::HostPort> destinations;  ///< Unicast copies, for relays.
   std::vector<config::HostPort> unwatched;     ///< Those of them that count as working without evidence.
+  std::vector<config::HostPort> optional;      ///< Those, or the group, without which publishing goes on.
   bool terminals_on_group = true;              ///< Otherwise only the monitors hear `multicast`.
   config::Line monitor;   ///< Where this server listens to the air. By default, `multicast`.
   Duration link_delay{};  ///< The least time from the sender to a monitor.
@@ -91,6 +92,7 @@ struct ServerConfig {
   [[nodiscard]] std::filesystem::path spare_key_file() const { return signing_key_file.string() + ".spare"; }
   [[nodiscard]] std::filesystem::path kept_key_file() const { return data_folder / "kept-signing.key"; }
   [[nodiscard]] std::filesystem::path server_list_file() const { return data_folder / "servers"; }
+  [[nodiscard]] std::filesystem::path certificates_file() const { return data_folder / "certificates"; }
   [[nodiscard]] std::filesystem::path log_folder() const { return data_folder / "log"; }
 };
 
@@ -105,5 +107,7 @@ ServerConfig parse_feed_settings(std::string_view text, const std::filesystem::p
 void check_room_for_channels(const broadcast::AirSettings& air, const ChannelTable& table);
 /// For a new feed alone, since a running one's settings may name a channel that is yet to be added.
 void check_channel_names(const broadcast::AirSettings& air, const ChannelTable& table);
+/// One such name, if there is any.
+std::optional<std::string> unknown_channel(const broadcast::AirSettings& air, const ChannelTable& table);
 
 }  // namespace kestrel::settings

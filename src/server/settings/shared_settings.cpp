@@ -4,7 +4,8 @@
 
 namespace kestrel::settings {
 
-SharedSettings shared_settings_of(const ServerConfig& started, const broadcast::AirSettings& air) {
+SharedSettings shared_settings_of(const ServerConfig& started, const AirConfig& latest) {
+  const broadcast::AirSettings& air = latest.settings;
   using fmt::to_string;
   std::vector<std::string> servers;
   std::vector<std::string> sites;
@@ -22,6 +23,7 @@ SharedSettings shared_settings_of(const ServerConfig& started, const broadcast::
           {"air.group", started.air.multicast ? started.air.multicast->address.to_string() : "none"},
           // Each site may reach a destination by an address of its own.
           {"the number of air.destinations", to_string(started.air.destinations.size())},
+          {"the length of air.optional", to_string(latest.optional.size())},
           {"air.channel_step", to_string(started.air.line_of(kRestChannel).channel_step)},
           {"air.caps", caps.empty() ? "none" : to_string(fmt::join(caps, " "))},
           {"air.terminals", kinds.empty() ? "none" : to_string(fmt::join(kinds, " "))},
@@ -43,7 +45,7 @@ SharedSettings shared_settings_of(const ServerConfig& started, const broadcast::
 }
 
 SharedSettings rolling_settings_of(const ServerConfig& config) {
-  SharedSettings settings = shared_settings_of(config, config.air.settings);
+  SharedSettings settings = shared_settings_of(config, config.air);
   std::erase_if(settings, [](const auto& each) {
     return each.first != "servers.site" && !each.first.starts_with("the number of");
   });

@@ -58,7 +58,18 @@ void check_destinations(const std::vector<Report>& reports, const Report* broadc
       problems.push_back(fmt::format("{} cannot send the air to {}: {}.", text_at(report, "name"), address,
                                      cause.get<std::string>()));
   }
-  if (broadcaster != nullptr && broadcaster->value("/air/group_withheld"_json_pointer, false))
+  if (broadcaster == nullptr) return;
+  const Report failing = broadcaster->value("/air/unreachable"_json_pointer, Report::object());
+  for (const std::string& address : broadcaster->value("/air/awaited"_json_pointer, Problems())) {
+    problems.push_back(fmt::format(
+        "Writes are refused on the channels that {0} is not known to carry. To go on without its terminals, "
+        "add \"{0}\" to the list `optional` under [air] in every server's file, and send each server SIGHUP.",
+        address));
+    if (failing.contains(address)) continue;
+    problems.back() +=
+        " If it is meant to carry only what its witnesses read, list it in `unwatched` instead, and restart.";
+  }
+  if (broadcaster->value("/air/group_withheld"_json_pointer, false))
     problems.emplace_back(
         "The group is taken to be for the monitors alone. If terminals listen to it too, set "
         "`terminals_on_group = true` under [air].");

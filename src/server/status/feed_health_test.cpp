@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "expected_failure.h"
+
 namespace kestrel::status {
 namespace {
 
@@ -169,6 +171,12 @@ TEST_F(FeedHealth, CautionsWhileWritesQueueThoughNoneIsRefused) {
   reports_[2]["publishing"]["lately"]["held_back_s"] = 14.0;
   EXPECT_THAT(feed_status(reports_)["cautions"].get<std::vector<std::string>>(),
               ElementsAre(testing::HasSubstr("waited up to 3 s"), testing::HasSubstr("overloaded")));
+}
+
+TEST_F(FeedHealth, IsBadWhileEveryBatchIsRefused) {
+  for (Report& report : reports_)
+    report["publishing"]["lately"] = {{"batches", 100}, {"refused", 100}, {"reason", "the air is full"}};
+  expect_failure("called healthy", [&] { EXPECT_FALSE(problems().empty()) << "it is called healthy"; });
 }
 
 }  // namespace

@@ -18,6 +18,11 @@ bool tells_of_loss(const nlohmann::json& status) {
   return status.value(nlohmann::json::json_pointer("/readings/versions_lost"), Version()) > 0;
 }
 
+/// The witness's file or its seat leaves that channel out.
+bool is_unwanted(const nlohmann::json& channel) {
+  return channel.at("state") == "not_heard" || channel.at("cause") == "not_entitled";
+}
+
 std::string complaint_in(const nlohmann::json& status) {
   if (tells_of_loss(status)) {
     return "heard versions that the servers no longer hold, so acknowledged updates may be gone. Restore a "
@@ -26,7 +31,7 @@ std::string complaint_in(const nlohmann::json& status) {
   }
   if (status.at("state") != "live") return "cannot read: " + status.at("reason").get<std::string>();
   for (const nlohmann::json& channel : status.at("channels")) {
-    if (channel.at("state") == "stale")
+    if (channel.at("state") == "stale" && !is_unwanted(channel))
       return fmt::format("cannot read the channel {}: {}", channel.at("name").get<std::string>(),
                          channel.at("reason").get<std::string>());
   }
@@ -46,10 +51,11 @@ void take_channels(const nlohmann::json& status, Testimony& testimony) {
   testimony.channels = {};
   for (const ChannelIndex channel : ChannelSet::first(std::min(listed.size(), kMaxChannels))) {
     const nlohmann::json& own = listed.at(channel);
-    if (own.at("state") == "not_heard" || own.at("cause") == "not_entitled") continue;
+    if (is_unwanted(own)) continue;
     testimony.channels.add(channel);
     if (own.at("state") == "live") {
       testimony.live.add(channel);
+      testimony.versions[channel] = own.at("version").get<Version>();
       testimony.patience[channel] = kConvincingStaleReplies;
     } else {
       wear(channel, own.at("cause"));
@@ -92,6 +98,11 @@ std::string Testimony::trouble(Lineage present, FeedTime now) const {
   return time < now - kOnAirDeadline ? "hears the air too late" : "";
 }
 
+bool Testimony::is_about_to_read(Version version) const {
+  const auto lags = [&](const auto& channel) { return channel.second < version; };
+  return !behind.empty() && live == channels && std::ranges::any_of(versions, lags);
+}
+
 std::vector<failover::WitnessReport> witness_reports(std::span<const Testimony> testimonies,
                                                      const failover::NodeStatus& server, Instant now) {
   if (testimonies.empty() || server.role < failover::Role::kStandby || !server.barred.empty()) return {};
@@ -112,6 +123,10 @@ std::vector<failover::WitnessReport> witness_reports(std::span<const Testimony> 
     by_destination[one.behind].read |= said.read;
     by_destination[one.behind].unread |= said.unread;
     by_destination[one.behind].gaps.insert(one.gaps.begin(), one.gaps.end());
+    for (const ChannelIndex channel : one.channels) {
+      Version& newest = by_destination[one.behind].versions[channel];
+      if (said.read.has(channel)) newest = std::max(newest, one.versions.at(channel));
+    }
   }
   std::vector<failover::WitnessReport> reports(1);
   if (any_reads && !any_rejects) {
@@ -120,7 +135,8 @@ std::vector<failover::WitnessReport> witness_reports(std::span<const Testimony> 
     reports.front().unread = ChannelSet::every();
   }
   for (const auto& [address, said] : by_destination)
-    reports.push_back({address, said.read, said.unread - said.read, said.gaps});
+    reports.push_back(
+        {address, said.read, said.unread - said.read, said.gaps, said.versions, server.lineage});
   return reports;
 }
 

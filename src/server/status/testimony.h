@@ -19,7 +19,8 @@ struct Testimony {
   std::string cause;    ///< Of its state. Empty while it gives no status.
   ChannelSet channels;  ///< Those that it listens to, as it last named them.
   ChannelSet live;
-  std::map<ChannelIndex, Version> gaps;  ///< As in WitnessReport.
+  std::map<ChannelIndex, Version> gaps;      ///< As in WitnessReport.
+  std::map<ChannelIndex, Version> versions;  ///< Of the live channels.
   /// How many more replies may find a channel stale, before that is no ordinary gap.
   ByChannel<int> patience{};
   bool knows_of_loss = false;  ///< It heard versions that the present lineage has not inherited.
@@ -28,6 +29,9 @@ struct Testimony {
   void take(const std::string& reply);
   /// To follow its name in a sentence. Empty if it can read the feed of that lineage and feed time.
   [[nodiscard]] std::string trouble(Lineage present, FeedTime now) const;
+  /// It vouches for a destination, reads every channel, and has yet to come to that version. A stale one is
+  /// not hurried, since its patience is counted in replies.
+  [[nodiscard]] bool is_about_to_read(Version version) const;
 };
 
 /// One for each destination that has witnesses, and one for the feed as a whole. A server that does not

@@ -36,6 +36,15 @@ TEST(Testimony, IsGoodOnlyFromATerminalThatReadsThisFeedInTime) {
   }
 }
 
+TEST(Testimony, HasNoComplaintOfAChannelThatItsSeatLacks) {
+  auto status = nlohmann::json::parse(terminal_status("live", "none"));
+  status["channels"].push_back(
+      {{"name", "bonds"}, {"state", "stale"}, {"cause", "not_entitled"}, {"reason", "unpaid"}});
+  Testimony said;
+  said.take(status.dump());
+  EXPECT_EQ(said.trouble(7, FeedTime(2s)), "");
+}
+
 class ThreeWitnesses : public testing::Test {
  protected:
   ThreeWitnesses() {

@@ -10,6 +10,7 @@ namespace kestrel::status {
 namespace {
 
 constexpr Duration kBetweenQuestions = std::chrono::milliseconds(500);
+constexpr Duration kLeastBetweenQuestions = std::chrono::milliseconds(50);
 constexpr Duration kWitnessPatience = std::chrono::seconds(2);
 constexpr std::uint64_t kMostTestimonyBytes = 1 << 20;
 
@@ -38,18 +39,30 @@ std::function<std::string()> line_to(const settings::Witness& witness) {
 
 }  // namespace
 
-Witnesses::Witnesses(const std::vector<settings::Witness>& witnesses) {
+Witnesses::Witnesses(const std::vector<settings::Witness>& witnesses, std::function<Version()> awaited)
+    : awaited_(std::move(awaited)) {
   for (const settings::Witness& witness : witnesses)
     testimonies_.push_back({witness.name, witness.behind ? witness.behind->to_string() : ""});
   for (std::size_t index = 0; index < witnesses.size(); ++index) {
     threads_.emplace_back([this, index, ask = line_to(witnesses[index])](const std::stop_token& stop) {
-      pthread_setname_np(pthread_self(), "kestrel-witness");
-      for (; !stop.stop_requested(); os::pause(stop, kBetweenQuestions)) {
-        const std::string reply = ask();
-        const std::scoped_lock lock(mutex_);
-        testimonies_[index].take(reply);
-      }
+      question(index, ask, stop);
     });
+  }
+}
+
+void Witnesses::question(std::size_t index, const std::function<std::string()>& ask,
+                         const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "kestrel-witness");
+  for (Testimony said = testimonies()[index]; !stop.stop_requested();) {
+    said.take(ask());
+    {
+      const std::scoped_lock lock(mutex_);
+      testimonies_[index] = said;
+    }
+    for (Duration waited = kLeastBetweenQuestions; !os::stopped_during(kLeastBetweenQuestions, stop);
+         waited += kLeastBetweenQuestions) {
+      if (waited >= kBetweenQuestions || said.is_about_to_read(awaited_())) break;
+    }
   }
 }
 

@@ -49,6 +49,13 @@ std::size_t ChannelStores::record_count() const {
   return count;
 }
 
+ChannelStores::Stretch ChannelStores::stretch_from(const std::string& from) const {
+  const auto& [run, channel] = router_.run_of(from);
+  const PageNumber number = stores_[channel].page_for(from);
+  const KeyRange& held = stores_[channel].peek(number)->range;
+  return {channel, number, {from, run.upper && held.contains(*run.upper) ? run.upper : held.upper}};
+}
+
 Row ChannelStores::row_of(std::string_view key) const {
   const Store& home = home_of(key);
   const std::optional<RecordId> id = home.find(key);

@@ -34,6 +34,14 @@ class ChannelStores {
   [[nodiscard]] bool has(std::string_view key) const { return home_of(key).find(key).has_value(); }
   /// Empty if the key is absent.
   [[nodiscard]] Row row_of(std::string_view key) const;
+  /// Keys that one page of one channel holds.
+  struct Stretch {
+    ChannelIndex channel = 0;
+    PageNumber page = 0;
+    KeyRange range;
+  };
+  /// The longest that begins with `from`. The next begins at its upper bound.
+  [[nodiscard]] Stretch stretch_from(const std::string& from) const;
   /// The filling channel that must also be given every write to this key, if one must. A listed key that has
   /// yet to be copied needs none.
   [[nodiscard]] std::optional<ChannelIndex> mirror_of(std::string_view key) const;

@@ -62,6 +62,7 @@ void Destination::count_air(ChannelIndex channel, std::span<const Bytes> datagra
   if (refused == 0 && !(ChannelSet::every() - health.answers().channels()).has(channel)) {
     for (const Bytes& datagram : datagrams) health.sent_bytes(datagram.size());
   }
+  last_aired = now;
   health.carried_air(datagrams.size() - refused, refused, now);
   const bool are_keys =
       std::ranges::all_of(datagrams, [](ByteView each) { return wire::channel_of(each) == kKeysChannel; });
@@ -84,6 +85,19 @@ ChannelSet Destination::carried(Instant now) const {
   return channels;
 }
 
+ChannelSet Destination::needed_for() const {
+  return serves_terminals && !is_optional ? ChannelSet::every() - health.answers().left_out() : ChannelSet();
+}
+
+ByChannel<Version> Destination::vouched(Lineage lineage, const HeardVersions& heard, Instant now) const {
+  const Instant repeated_until = unrepeated.keeps_fading() ? Instant() : unrepeated.vouched_until();
+  const ByChannel<Version> sent = heard.by(health.answers().ever() ? repeated_until : last_aired);
+  ByChannel<Version> versions{};
+  for (const ChannelIndex channel : serves_terminals && !health.loses(now) ? carried(now) : ChannelSet())
+    versions[channel] = health.version_witnessed(lineage, channel).value_or(sent[channel]);
+  return versions;
+}
+
 std::string Destination::explain(Instant now) const {
   const RelayAnswers& answers = health.answers();
   if (health.has_error(now)) return cause;
@@ -93,10 +107,13 @@ std::string Destination::explain(Instant now) const {
            "witness behind it, or list it in `unwatched` under [air]";
   if (answers.silent()) return "the relay does not answer";
   if (answers.has_forgotten_a_relay())
-    return "the relay has restarted, and a further relay that it feeds has yet to answer it";
+    return "the relay has restarted, and a further relay that it feeds has yet to answer it. If that one has "
+           "gone for good, start the relay with other outputs";
   if (answers.channels().empty()) return "the relay cannot pass the air on, and its log says why";
   if (health.goes_unwitnessed(now)) return "no witness behind it hears anything, or none answers";
-  return answers.lossy(now) ? "the relay repeats under half of what is sent to it" : cause;
+  return answers.lossy(now) ? "the relay repeats too little of what is sent to it. Check the way to it and "
+                              "its --rate, or raise `design_loss`"
+                            : cause;
 }
 
 }  // namespace kestrel::uplink

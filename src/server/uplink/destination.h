@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/os/udp_sender.h"
+#include "server/uplink/deliveries.h"
 #include "server/uplink/destination_health.h"
 #include "server/uplink/unrepeated_air.h"
 
@@ -25,6 +26,10 @@ struct Destination {
   [[nodiscard]] bool passes_on(ChannelIndex channel, Instant now) const;
   /// The channels for which no lasting failure is known.
   [[nodiscard]] ChannelSet carried(Instant now) const;
+  /// The channels on which nothing is acknowledged without it.
+  [[nodiscard]] ChannelSet needed_for() const;
+  /// The versions that its evidence covers.
+  [[nodiscard]] ByChannel<Version> vouched(Lineage lineage, const HeardVersions& heard, Instant now) const;
   [[nodiscard]] std::string explain(Instant now) const;
 
   std::string address;
@@ -35,8 +40,10 @@ struct Destination {
   UnrepeatedAir unrepeated;
   std::optional<wire::RelayAnswer> answer;  ///< The latest since the last review.
   bool serves_terminals = true;
+  bool is_optional = false;
   std::string cause;
   std::string unplugged;  ///< The name of its interface, while that has no carrier.
+  Instant last_aired;
   Instant last_bounce;
   Instant last_rested;  ///< For a refusal that came to this very sender.
   ByChannel<std::optional<Instant>> refused_since{};

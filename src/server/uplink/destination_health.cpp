@@ -71,9 +71,9 @@ ChannelSet DestinationHealth::witnessed_channels() const {
   return (has_no_other_evidence || read.empty() ? read : ChannelSet::every()) - witnesses_->doubted();
 }
 
-void DestinationHealth::answered(wire::RelayAnswer answer, Instant now) {
+void DestinationHealth::answered(wire::RelayAnswer answer, Instant now, bool keeps_losing) {
   rests_until_ = {};
-  answers_.answered(answer, air_taken_, now);
+  answers_.answered(answer, air_taken_, now, keeps_losing);
   if (error_ != Error::kRefused) last_error_.reset();
   if (!has_error(now)) doubted_until_ = {};
 }

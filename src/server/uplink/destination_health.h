@@ -44,7 +44,7 @@ class DestinationHealth {
   void compare_with_others(bool lossy, bool repeating) { answers_.compare_with_others(lossy, repeating); }
   void remember(wire::FurtherRelays known) { answers_.remember(known); }
   /// An answer outdates every ICMP error.
-  void answered(wire::RelayAnswer answer, Instant now);
+  void answered(wire::RelayAnswer answer, Instant now, bool keeps_losing = false);
   /// An earlier probe has left this machine.
   void probe_left(Instant now);
   /// Call whenever the real air is sent, after failed() or accepted(). The counts are of datagrams.
@@ -53,6 +53,9 @@ class DestinationHealth {
   /// What its answers and its witnesses allow that it carries.
   [[nodiscard]] ChannelSet channels() const { return answers_.channels() & witnessed_channels(); }
   [[nodiscard]] bool is_witnessed() const { return witnesses_ && witnesses_->doubted().empty(); }
+  [[nodiscard]] std::optional<Version> version_witnessed(Lineage lineage, ChannelIndex channel) const {
+    return witnesses_ ? witnesses_->version_read(lineage, channel) : std::nullopt;
+  }
   /// Nothing but an error can tell that it fails.
   [[nodiscard]] bool is_unwatched() const { return !answers_.expected() && !witnesses_; }
   /// The latest packets are known or likely to be lost.

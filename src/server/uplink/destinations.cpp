@@ -103,9 +103,9 @@ void Destinations::send_run(ChannelIndex channel, std::span<const Bytes> run, In
       needs_no_answer = true;
     }
   }
-  if (destinations_.back().serves_terminals) return;
+  const bool is_withheld = !needs_no_answer && !destinations_.back().serves_terminals;
   for (const Bytes& datagram : run) {
-    const auto copy = needs_no_answer ? nullptr : std::make_shared<Bytes>(datagram);
+    const auto copy = is_withheld ? std::make_shared<Bytes>(datagram) : nullptr;
     for (Destination* relay : relays) {
       // An answer may name any datagram, even of a channel that goes no further.
       const bool counts = !relay->health.answers().left_out().has(channel);
@@ -150,18 +150,24 @@ void Destinations::review(const failover::Reach& all, Instant now) {
   const bool stranger_is_lossy = std::ranges::any_of(all.lossy, [&](const std::string& address) {
     return std::ranges::count(destinations_, address, &Destination::address) == 0;
   });
+  // The monitors then hear through another what one has lost in a fade, so that is not replayed.
+  const bool are_several = std::ranges::count(destinations_, true, &Destination::serves_terminals) > 1;
   for (Destination& destination : destinations_) {
     DestinationHealth& health = destination.health;
     const bool was_silent = health.answers().silent();
-    health.compare_with_others(stranger_is_lossy || names(all.lossy, destination),
-                               names(all.repeating, destination));
-    for (const auto& [address, known] : all.further) {
-      if (address == destination.address) health.remember(known);
-    }
+    const bool fails_others = stranger_is_lossy || names(all.lossy, destination);
+    if (fails_others && are_several) destination.unrepeated.expect_fades();
+    health.compare_with_others(fails_others, names(all.repeating, destination));
     health.review(all, now);
     if (destination.parsed.is_multicast()) continue;
     take_answer(destination, now);
-    if (const auto answer = std::exchange(destination.answer, std::nullopt)) health.answered(*answer, now);
+    const bool keeps_losing =
+        destination.unrepeated.keeps_losing() || (are_several && destination.unrepeated.keeps_fading());
+    if (const auto answer = std::exchange(destination.answer, std::nullopt))
+      health.answered(*answer, now, keeps_losing);
+    for (const auto& [address, known] : all.further) {
+      if (address == destination.address) health.remember(known);
+    }
     if (names(all.resting, destination)) {
       if (!health.has_error(now)) destination.cause = "a router refuses another server on this host";
       health.failed(DestinationHealth::Error::kUnreachable, now);
@@ -205,6 +211,46 @@ void Destinations::watch_carriers(const std::stop_token& stop) {
   } while (!os::stopped_during(2 * kProbeInterval, stop));
 }
 
+void Destinations::configure(std::span<const std::string> optional, double most_loss) {
+  for (Destination& destination : destinations_) {
+    destination.is_optional = names(optional, destination);
+    destination.unrepeated.bear(most_loss);
+  }
+}
+
+ByChannel<Version> Destinations::vouched(Lineage lineage, const HeardVersions& heard, Instant now) const {
+  ByChannel<Version> by_one{};
+  ByChannel<Version> by_all;
+  by_all.fill(UINT64_MAX);
+  for (const Destination& destination : destinations_) {
+    const ByChannel<Version> own = destination.vouched(lineage, heard, now);
+    for (const ChannelIndex channel : ChannelSet::every())
+      by_one[channel] = std::max(by_one[channel], own[channel]);
+    for (const ChannelIndex channel : destination.needed_for())
+      by_all[channel] = std::min(by_all[channel], own[channel]);
+  }
+  std::ranges::transform(by_all, by_one, by_all.begin(), std::ranges::min);
+  return by_all;
+}
+
+Instant Destinations::unanswered_since() const {
+  Instant since = Instant::max();
+  for (const Destination& each : destinations_) since = std::min(since, each.unrepeated.unanswered_since());
+  return since;
+}
+
+Instant Destinations::lost_until() const {
+  Instant until;
+  for (const Destination& each : destinations_) until = std::max(until, each.unrepeated.lost_until());
+  return until;
+}
+
+double Destinations::ordinary_loss() const {
+  double loss = 0;
+  for (const Destination& each : destinations_) loss = std::max(loss, each.unrepeated.ordinary_loss());
+  return loss;
+}
+
 ChannelSet Destinations::carried_by_all(Instant now) const {
   ChannelSet channels = ChannelSet::every() - left_out_by_all();
   for (const Destination& destination : destinations_) {
@@ -238,6 +284,7 @@ DestinationsStatus Destinations::status(Instant now) const {
     status.failed_sends += destination.sender.counters().failed;
     if (destination.health.failing(now)) {
       status.reach.failing.push_back(destination.address);
+      if (!destination.needed_for().empty()) status.reach.needed.push_back(destination.address);
       status.causes[destination.address] = destination.explain(now);
     } else {
       status.reach.working.push_back(destination.address);
@@ -256,6 +303,10 @@ DestinationsStatus Destinations::status(Instant now) const {
     if (const wire::FurtherRelays further = destination.health.answers().further(); further.answered > 0)
       status.reach.further.emplace(destination.address, further);
     if (destination.health.proven(now)) status.reach.proven.push_back(destination.address);
+  }
+  for (const Destination& destination : destinations_) {
+    const ChannelSet lacking = destination.needed_for() - destination.carried(now) - status.reach.unserved;
+    status.reach.partly_served |= status.awaited[destination.address] = lacking;
   }
   return status;
 }

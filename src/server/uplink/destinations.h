@@ -12,7 +12,9 @@ namespace kestrel::uplink {
 struct DestinationsStatus {
   failover::Reach reach;
   std::map<std::string, std::string> causes;  ///< By the address of each failing destination.
-  bool group_withheld = false;                ///< It is only for the monitors, and every other one fails.
+  std::map<std::string, ChannelSet>
+      awaited;                  ///< What each lacks that is needed for it, while another has it.
+  bool group_withheld = false;  ///< It is only for the monitors, and every other one fails.
   std::uint64_t failed_sends = 0;
 };
 
@@ -36,8 +38,17 @@ class Destinations {
   /// For a server that is not sending, every kProbeInterval. An empty datagram goes to each destination that
   /// should answer or has been failing, and to each that the broadcaster lacks.
   void probe(const failover::Reach& broadcaster, Instant now);
+  /// Publishing goes on without the `optional` ones, while some destination works. A relay fails if it loses
+  /// more than `most_loss`.
+  void configure(std::span<const std::string> optional, double most_loss);
 
   [[nodiscard]] DestinationsStatus status(Instant now) const;
+  /// By all that are needed for each channel, and by one at least.
+  [[nodiscard]] ByChannel<Version> vouched(Lineage lineage, const HeardVersions& heard, Instant now) const;
+  /// As UnrepeatedAir has these, for the worst of the relays among them.
+  [[nodiscard]] Instant unanswered_since() const;
+  [[nodiscard]] Instant lost_until() const;
+  [[nodiscard]] double ordinary_loss() const;
   /// By all that are meant to carry them, and by one at least.
   [[nodiscard]] ChannelSet carried_by_all(Instant now) const;
   [[nodiscard]] ChannelSet left_out_by_all() const;

@@ -75,6 +75,16 @@ void HighestAir::raise(peers::AirRank heard) {
   save();
 }
 
+Landmark HighestAir::last_version() const {
+  const std::scoped_lock lock(mutex_);
+  return last_version_;
+}
+
+void HighestAir::note_version(const Landmark& heard) {
+  const std::scoped_lock lock(mutex_);
+  last_version_ = std::max(last_version_, heard);
+}
+
 void HighestAir::save() {
   const std::scoped_lock lock(saving_);
   const peers::AirRank highest = get();

@@ -34,11 +34,16 @@ class HighestAir {
   /// Tries again, if the last write failed.
   void save();
 
+  /// The last version that has been heard of since the start. These two do not use the disk.
+  [[nodiscard]] Landmark last_version() const;
+  void note_version(const Landmark& heard);
+
  private:
   Write write_;
 
   mutable std::mutex mutex_;
   peers::AirRank highest_;
+  Landmark last_version_;
 
   std::mutex saving_;
   peers::AirRank saved_;

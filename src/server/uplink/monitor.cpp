@@ -98,7 +98,10 @@ void Monitor::advance(Instant now) {
 }
 
 void Monitor::take(const wire::Block& block) {
-  if (!block.from_rows) highest_.raise(peers::rank_of(blocks_.key_serial(), block.label.rank()));
+  if (!block.from_rows) {
+    highest_.note_version({block.label.rank(), block.label.reach, block.label.name});
+    highest_.raise(peers::rank_of(blocks_.key_serial(), block.label.rank()));
+  }
   if (own_sender_ == block.label.sender()) own_sender_.reset();
   if (is_own(block.label)) own_sender_ = block.label.sender();
   if (!counts(block.label)) return;

@@ -23,6 +23,8 @@ void MonitorCipher::follow(const seats::SeatState& state) {
   const std::scoped_lock lock(mutex_);
   keys_ = state.channel_keys();
   keys_changed_ = true;
+  awaits_first_key_ = !state.current && !state.coming.empty();
+  has_new_secrets_ = state.current && state.stranding && state.stranding->aired < seats::kLongestWithoutSeal;
   tally_->follow(state);
 }
 
@@ -43,11 +45,13 @@ std::optional<ByteView> MonitorCipher::open(ByteView datagram, Instant arrival) 
   }
   const std::optional<ByteView> plain = cipher_.decipher(datagram);
   const ChannelIndex channel = wire::channel_of(datagram).value_or(kKeysChannel);
-  if (!plain && channel == kRestChannel) last_unreadable_ = arrival;
-  if ((plain && plain->data() == datagram.data()) || channel >= kMaxChannels) return plain;
-  auto& [last, since_seal] = enciphered_[channel];
+  const bool is_clear = plain && plain->data() == datagram.data();
+  if ((is_clear && !awaits_first_key_) || channel >= kMaxChannels) return plain;
+  auto& [last, since_seal, has_had_seal] = enciphered_[channel];
   since_seal += std::min(arrival - std::exchange(last, arrival), kBreakInAir);
-  return since_seal > seats::kLongestWithoutSeal ? std::nullopt : plain;
+  const bool is_readable = plain && (has_had_seal || !has_new_secrets_);
+  if (!is_readable && channel == kRestChannel) last_unreadable_ = arrival;
+  return is_readable && since_seal <= seats::kLongestWithoutSeal ? plain : std::nullopt;
 }
 
 bool MonitorCipher::lacks_seals(Instant now) const {
@@ -78,7 +82,7 @@ void MonitorCipher::take_seal(ByteView seal_of_keys, Instant arrival) {
   }
   const bool is_shared = packet->channel == kKeysChannel;
   for (const ChannelIndex channel : is_shared ? ChannelSet::every() : ChannelSet::only(packet->channel))
-    enciphered_[channel].since_seal = {};
+    enciphered_[channel] = {.last = enciphered_[channel].last, .has_had_seal = true};
   const std::scoped_lock lock(mutex_);
   tally_->take(packet->channel, seal->payload, arrival, is_true);
 }

@@ -28,7 +28,7 @@ class MonitorCipher {
   /// As Keyring::open. It gives nothing of a channel that lacks its seals, which terminals that start could
   /// not read.
   std::optional<ByteView> open(ByteView datagram, Instant arrival);
-  /// Whether enciphered air has long come without its seals of keys.
+  /// Whether air that is or will soon be enciphered has long come without its seals of keys.
   [[nodiscard]] bool lacks_seals(Instant now) const;
   /// Air that it cannot read is coming, and no seal has yet said whose that is.
   [[nodiscard]] bool awaits_seal(Instant now) const;
@@ -37,6 +37,7 @@ class MonitorCipher {
   struct Enciphered {
     Instant last;
     Duration since_seal{};  ///< Of the time in which such packets came.
+    bool has_had_seal = false;
   };
 
   void take_seal(ByteView seal_of_keys, Instant arrival);
@@ -53,6 +54,8 @@ class MonitorCipher {
   mutable std::mutex mutex_;
   std::vector<cipher::ChannelKey> keys_;
   std::atomic<bool> keys_changed_ = false;
+  std::atomic<bool> awaits_first_key_ = false;  ///< The air is clear, and already needs its seals.
+  std::atomic<bool> has_new_secrets_ = false;   ///< No seat can read the air before it has had seals.
   std::unique_ptr<seats::KeyTally> tally_;
 };
 

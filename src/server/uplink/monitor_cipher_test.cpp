@@ -57,6 +57,15 @@ TEST_F(EncryptedAir, DoesNotCountOnceItsSealsHaveStopped) {
   EXPECT_FALSE(monitors.lacks_seals(now));
 }
 
+TEST_F(EncryptedAir, NorDoesClearAirWhoseFirstKeyIsComingWithoutThem) {
+  state = seats::first_seat_state({.master = seats::Secret{3}}, {});
+  state.apply({.version = 1}, seats::encode_seat_change({.number = 2, .encrypts = true}), 0);
+  sender.follow(state);
+  monitors.follow_seats(state);
+  air_for(seats::kKeyNotice - 4s, {1});
+  EXPECT_TRUE(monitors.lacks_seals(now));
+}
+
 TEST_F(EncryptedAir, HasBroughtAKeyOnlyOnceEveryCarrierHas) {
   state.apply({.version = 1}, seats::encode_seat_change({.number = 2, .grants = {{3}}}), 0);
   sender.follow(state);

@@ -16,7 +16,7 @@ constexpr int kMostUnansweredInProof = 3;
 
 }  // namespace
 
-void RelayAnswers::answered(wire::RelayAnswer answer, std::uint64_t sent, Instant now) {
+void RelayAnswers::answered(wire::RelayAnswer answer, std::uint64_t sent, Instant now, bool keeps_losing) {
   const std::uint64_t repeated = answer.repeated;
   ever_ = true;
   const bool has_restarted = repeated < std::exchange(last_, answer).repeated;
@@ -29,11 +29,11 @@ void RelayAnswers::answered(wire::RelayAnswer answer, std::uint64_t sent, Instan
   if (!sends && now - last_sending_ < kLongestLull) return;
   if (compared_ && sends) {
     if (now - compared_->time < kComparedSpan) return;
-    const bool lost_most = 2 * (repeated - compared_->repeated) < sent - compared_->sent;
+    const bool lost_too_much = keeps_losing || 2 * (repeated - compared_->repeated) < sent - compared_->sent;
     if (!was_lossy(now)) lossy_from_ = now + kUntilOthersSuspect;
-    lossy_until_ = lost_most ? now + 3 * kComparedSpan / 2 : Instant();
-    suspect_until_ = lost_most ? now + kSuspectFor : Instant();
-    trusted_ = repeats_air_ = !lost_most;
+    lossy_until_ = lost_too_much ? now + 3 * kComparedSpan / 2 : Instant();
+    suspect_until_ = lost_too_much ? now + kSuspectFor : Instant();
+    trusted_ = repeats_air_ = !lost_too_much;
   }
   repeats_air_ = repeats_air_ && sends;
   compared_ = {repeated, sent, now};

@@ -21,8 +21,9 @@ class RelayAnswers {
     unanswered_ = expected() ? std::min(unanswered_ + 1, kMostUnanswered) : 0;
     if (silent()) steady_since_.reset();
   }
-  /// This server has `sent` it so many bytes of the channels that it repeats.
-  void answered(wire::RelayAnswer answer, std::uint64_t sent, Instant now);
+  /// This server has `sent` it so many bytes of the channels that it repeats. Those counts can only show that
+  /// most is lost, since some is always on its way. `keeps_losing` is UnrepeatedAir's finer verdict.
+  void answered(wire::RelayAnswer answer, std::uint64_t sent, Instant now, bool keeps_losing = false);
   /// Call whenever the air is sent. A relay that gets none of it does not answer at all.
   void carried_air(Instant now);
 
@@ -41,9 +42,9 @@ class RelayAnswers {
     if (known.outputs == further_.outputs) further_.answered = std::max(further_.answered, known.answered);
   }
   [[nodiscard]] bool silent() const { return unanswered_ == kMostUnanswered; }
-  /// It has lately repeated under half of what was sent.
+  /// It has lately repeated too little of what was sent.
   [[nodiscard]] bool lossy(Instant now) const { return now >= lossy_from_ && now < lossy_until_; }
-  /// It lost most or all of this server's air, so recently that another may have taken the air because of it.
+  /// It lost too much of this server's air, so recently that another may have taken the air because of it.
   [[nodiscard]] bool was_lossy(Instant now) const { return now < suspect_until_; }
   /// Takes what the other servers say that it does with their air.
   void compare_with_others(bool lossy, bool repeating) {

@@ -11,6 +11,13 @@ namespace {
 /// of a link that reports could fill.
 constexpr Duration kLongestOvertaking = std::chrono::milliseconds(100);
 
+/// A page is timed from when it is queued. If it were dropped, and mended seconds later, the next wait for it
+/// would be overstated. So it outlasts the longest queue of a starved sender.
+Duration longest_wait(ByteView datagram) {
+  const bool is_of_disks = !wire::is_report_packet(datagram) && wire::channel_of(datagram) < kMaxChannels;
+  return is_of_disks ? std::chrono::seconds(1) : kTakeoverTimeout;
+}
+
 }  // namespace
 
 void SendQueue::configure(const broadcast::AirSettings& settings) {
@@ -53,7 +60,7 @@ std::vector<Bytes> SendQueue::take(Instant now) {
   for (; !waiting_.empty() && now <= lease_end_; waiting_.erase(waiting_.begin())) {
     auto& [added, datagram] = waiting_.begin()->second;
     const std::size_t bytes = wire::air_bytes(datagram);
-    if (now - added <= kTakeoverTimeout) {
+    if (now - added <= longest_wait(datagram)) {
       // A packet that was made before the settings changed may be larger than the bucket.
       if (emptied_ + std::min(air_time(bytes), burst_) > now) break;
       if (static_cast<double>(taken_bytes_ + bytes) > room) break;

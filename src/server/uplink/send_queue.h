@@ -32,7 +32,7 @@ class SendQueue {
   /// Nothing leaves after `end`, when a successor may be on the air.
   void lease_until(Instant end) { lease_end_ = end; }
 
-  /// What may leave at once. Drops what was added more than kTakeoverTimeout ago.
+  /// What may leave at once. Drops what has waited too long, which for a report is kTakeoverTimeout.
   std::vector<Bytes> take(Instant now);
   /// Says when the last take had left, so that a sender which was held up does not then send a second burst.
   void sent(Instant now);

@@ -132,8 +132,9 @@ TEST(SendQueue, LosesNoAirWhileItHasPacketsAhead) {
   EXPECT_LT(link.unused_bytes, 1500);
 }
 
+Bytes packet_on(wire::Flow flow) { return wire::write_packet({{flow}, Bytes(1400)}); }
+
 TEST(SendQueue, LetsReportsOvertakeAPageButNotForEver) {
-  const auto packet_on = [](wire::Flow flow) { return wire::write_packet({{flow}, Bytes(1400)}); };
   SendQueue queue;
   queue.configure({});
   queue.lease_until(Instant::max());
@@ -148,6 +149,16 @@ TEST(SendQueue, LetsReportsOvertakeAPageButNotForEver) {
   }
   EXPECT_GT(now, ShapedLink::kStart + 50ms);
   EXPECT_LT(now, ShapedLink::kStart + kTakeoverTimeout / 2);
+}
+
+TEST(SendQueue, OfAStarvedSenderDropsNoPageThatTheCycleHasCounted) {
+  SendQueue queue;
+  queue.configure({});
+  queue.lease_until(Instant::max());
+  queue.start_afresh(ShapedLink::kStart);
+  queue.add({packet_on(wire::Flow::kBulk), packet_on(wire::Flow::kSeals)}, ShapedLink::kStart);
+  EXPECT_EQ(queue.take(ShapedLink::kStart + 2 * kTakeoverTimeout),
+            std::vector<Bytes>{packet_on(wire::Flow::kBulk)});
 }
 
 TEST(SendQueue, LeavesUnusedNoMoreThanOneBurstASecondAndAThousandth) {

@@ -10,6 +10,9 @@
 namespace kestrel::uplink {
 namespace {
 
+/// Beyond the loss that FEC is sized for, repair keeps terminals well within the on-air deadline.
+constexpr double kRepairableLoss = 0.14;
+
 std::vector<Destination> destinations_of(const settings::ServerConfig& config) {
   const settings::AirConfig& air = config.air;
   const os::SenderSettings sending{.interface = air.multicast ? air.multicast->interface : "",
@@ -30,6 +33,12 @@ std::vector<Destination> destinations_of(const settings::ServerConfig& config) {
     destinations.emplace_back(air.multicast->address.to_string(), sending).serves_terminals =
         air.terminals_on_group;
   return destinations;
+}
+
+std::vector<std::string> addresses_of(std::span<const config::HostPort> destinations) {
+  std::vector<std::string> addresses;
+  std::ranges::transform(destinations, std::back_inserter(addresses), &config::HostPort::to_string);
+  return addresses;
 }
 
 /// As Destinations::review takes it.
@@ -63,14 +72,17 @@ AirSetup read_air_setup(const settings::ServerConfig& config) {
 
 SendingThread::SendingThread(const settings::ServerConfig& config, Transmitter& transmitter,
                              UplinkWatch& uplinks, const peers::Peers& peers, peers::FoldedLog& warnings,
-                             AskWitnesses ask_witnesses)
+                             Evidence evidence)
     : config_(config),
       transmitter_(transmitter),
       uplinks_(uplinks),
       peers_(peers),
-      ask_witnesses_(std::move(ask_witnesses)),
+      evidence_(std::move(evidence)),
+      known_relays_(config.data_folder),
       destinations_(destinations_of(config),
                     [&warnings](const std::string& warning) { warnings.warn(warning); }),
+      optional_(addresses_of(config.air.optional)),
+      design_loss_(config.air.settings.design_loss),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 void SendingThread::run(const std::stop_token& stop) {
@@ -88,14 +100,23 @@ void SendingThread::run(const std::stop_token& stop) {
     destinations_.send(datagrams, os::local_now());
     sent = true;
   };
-  for (Instant review_due; !stop.stop_requested();) {
+  constexpr Duration kBetweenLooks = wire::kRelayAnswerInterval / 8;
+  for (Instant review_due, look_due; !stop.stop_requested();) {
     Duration idle = transmitter_.send_packets(send);
     const Instant now = os::local_now();
-    if (destinations_.take_answers(now)) idle = std::min(idle, wire::kRelayAnswerInterval / 8);
+    if (destinations_.take_answers(now)) idle = std::min(idle, kBetweenLooks);
     if (const std::optional<Bytes> probe = uplinks_.take_probe(now)) destinations_.send_probe(*probe, now);
     if (now >= review_due) {
       review(std::exchange(sent, false), now);
       review_due = now + kProbeInterval;
+    }
+    if (now >= look_due) {
+      evidence_.review_deliveries(
+          [&](Lineage lineage, const HeardVersions& heard) {
+            return destinations_.vouched(lineage, heard, now);
+          },
+          now);
+      look_due = now + kBetweenLooks;
     }
     transmitter_.sending_wakeup().wait(stop, std::min({idle, review_due - now, uplinks_.next_probe() - now}));
   }
@@ -103,14 +124,17 @@ void SendingThread::run(const std::stop_token& stop) {
 
 void SendingThread::review(bool sending, Instant now) {
   const auto live = peers_.live(now);
-  std::vector<failover::WitnessReport> told_here = ask_witnesses_();
-  const failover::Reach all = pooled_reach(config_, live, told_here);
+  std::vector<failover::WitnessReport> told_here = evidence_.ask_witnesses();
+  failover::Reach all = pooled_reach(config_, live, told_here);
+  all.further.insert(known_relays_.at_start().begin(), known_relays_.at_start().end());
   destinations_.review(all, now);
   whole_feed_.review(all);
   if (!sending) {
     const auto broadcaster = std::ranges::find(live, true, &peers::Heartbeat::broadcasting);
     destinations_.probe(broadcaster != live.end() ? broadcaster->reach : failover::Reach(), now);
   }
+  const std::scoped_lock lock(mutex_);
+  destinations_.configure(optional_, design_loss_ + kRepairableLoss);
   DestinationsStatus status = destinations_.status(now);
   status.reach.reports = std::move(told_here);
   if (whole_feed_.doubted().empty()) {
@@ -119,8 +143,13 @@ void SendingThread::review(bool sending, Instant now) {
     status.reach.objection =
         whole_feed_.has_complaint() ? "a witness ignores the air" : "no witness has read the air yet";
   }
-  const std::scoped_lock lock(mutex_);
   status_ = std::move(status);
+}
+
+void SendingThread::reload(const settings::AirConfig& air) {
+  const std::scoped_lock lock(mutex_);
+  optional_ = addresses_of(air.optional);
+  design_loss_ = air.settings.design_loss;
 }
 
 DestinationsStatus SendingThread::status() const {

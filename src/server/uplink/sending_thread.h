@@ -6,6 +6,7 @@
 #include "server/peers/folded_log.h"
 #include "server/peers/heartbeat.h"
 #include "server/uplink/destinations.h"
+#include "server/uplink/known_relays.h"
 #include "server/uplink/uplink_watch.h"
 
 namespace kestrel::uplink {
@@ -15,15 +16,22 @@ AirSetup read_air_setup(const settings::ServerConfig& config);
 
 class SendingThread {
  public:
-  /// Gives what the witnesses are telling this server.
-  using AskWitnesses = std::function<std::vector<failover::WitnessReport>()>;
+  struct Evidence {
+    /// Gives what the witnesses are telling this server.
+    std::function<std::vector<failover::WitnessReport>()> ask_witnesses;
+    /// Is offered what the destinations vouch for, every few milliseconds.
+    std::function<void(const Deliveries::Vouch&, Instant)> review_deliveries;
+  };
 
   /// What it is given by reference must outlive it. Throws InputError if the interface cannot be used.
   SendingThread(const settings::ServerConfig& config, Transmitter& transmitter, UplinkWatch& uplinks,
-                const peers::Peers& peers, peers::FoldedLog& warnings, AskWitnesses ask_witnesses);
+                const peers::Peers& peers, peers::FoldedLog& warnings, Evidence evidence);
 
-  /// Safe to call from any thread.
+  /// These two are safe to call from any thread.
+  void reload(const settings::AirConfig& air);
   [[nodiscard]] DestinationsStatus status() const;
+  /// For one other thread, which may wait for the disk.
+  void save_known_relays(peers::FoldedLog& warnings) { known_relays_.save(status().reach.further, warnings); }
 
  private:
   void run(const std::stop_token& stop);
@@ -34,10 +42,13 @@ class SendingThread {
   Transmitter& transmitter_;
   UplinkWatch& uplinks_;
   const peers::Peers& peers_;
-  AskWitnesses ask_witnesses_;
+  Evidence evidence_;
+  KnownRelays known_relays_;
   WitnessDoubt whole_feed_{""};
   Destinations destinations_;
   mutable std::mutex mutex_;
+  std::vector<std::string> optional_;
+  double design_loss_;
   DestinationsStatus status_;
   std::jthread thread_;
 };

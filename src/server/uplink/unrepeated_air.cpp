@@ -14,11 +14,14 @@ constexpr Duration kShortestOutage = std::chrono::milliseconds(300);
 /// The recent share is of about this long, and of no fewer datagrams than this.
 constexpr Duration kRecentSpan = std::chrono::milliseconds(500);
 constexpr double kFewestRecent = 64;
+constexpr double kSpansOfLastingLoss = 3;
+constexpr Duration kFadeMemory = std::chrono::seconds(10);
 
 }  // namespace
 
 void UnrepeatedAir::sent(Sent datagram) {
-  while (!sent_.empty() && datagram.time - sent_.front().time > kLongestWaitForAnswer) sent_.pop_front();
+  for (; !sent_.empty() && datagram.time - sent_.front().time > kLongestWaitForAnswer; sent_.pop_front())
+    lost_until_ = sent_.front().time;
   last_sent_ = datagram.time;
   unvouched_since_ = unvouched_since_.value_or(datagram.time);
   sent_.push_back(std::move(datagram));
@@ -32,8 +35,14 @@ std::vector<Bytes> UnrepeatedAir::answered(const wire::RelayAnswer& answer) {
 
   std::list<Sent> stretch;
   stretch.splice(stretch.end(), sent_, sent_.begin(), std::next(last));
-  if (is_lost(stretch, answer.repeated - std::exchange(repeated_before_, answer.repeated))) return {};
-  if (recent_surplus_ >= 0) unvouched_since_.reset();
+  if (is_lost(stretch, answer.repeated - std::exchange(repeated_before_, answer.repeated))) {
+    lost_until_ = judged_until_;
+    return {};
+  }
+  if (recent_.share() <= most_loss_) {
+    vouched_until_ = judged_until_;
+    unvouched_since_.reset();
+  }
   std::vector<Bytes> repeated;
   for (const Sent& each : stretch) {
     if (each.datagram && !each.datagram->empty()) repeated.push_back(std::exchange(*each.datagram, {}));
@@ -43,18 +52,46 @@ std::vector<Bytes> UnrepeatedAir::answered(const wire::RelayAnswer& answer) {
 
 /// The monitors would blame this server's uplink for any ordinary loss or reordering that they were shown.
 bool UnrepeatedAir::is_lost(const std::list<Sent>& stretch, std::uint64_t repeated) {
-  double surplus = 2 * static_cast<double>(repeated);
-  for (const Sent& each : stretch) surplus -= static_cast<double>(each.size);
+  Loss own;
+  for (const Sent& each : stretch) own.sent += static_cast<double>(each.size);
+  own.lost = own.sent - static_cast<double>(repeated);
   const Duration since = stretch.back().time - std::exchange(judged_until_, stretch.back().time);
   const double aging =
       std::min(seconds(since) / seconds(kRecentSpan), static_cast<double>(stretch.size()) / kFewestRecent);
-  recent_surplus_ = recent_surplus_ * std::exp(-aging) + surplus;
-  return surplus < 0 &&
-         (recent_surplus_ < 0 || stretch.back().time - stretch.front().time >= kShortestOutage);
+  const Duration length = stretch.back().time - stretch.front().time;
+  note_fade(own.share() > 0.5 ? length : Duration(), since);
+  recent_.add(own, aging);
+  const bool loses_most = recent_.share() > 0.5;
+  // Neither an outage nor another sender's air may weigh for long.
+  recent_.lost = std::clamp(recent_.lost, -most_loss_ * recent_.sent, 2 * most_loss_ * recent_.sent);
+  const bool is_losing = recent_.share() > most_loss_;
+  losing_for_ = is_losing ? losing_for_ + std::min(aging, 0.5) : 0;
+  // Bearable loss passes the limit by chance, but not for long.
+  if (own.share() > most_loss_ && (loses_most || losing_for_ >= 1)) return true;
+  if (own.share() > 0.5 && length >= kShortestOutage) return true;
+  vouched_.add(own, aging);
+  return false;
 }
+
+void UnrepeatedAir::note_fade(Duration length, Duration since) {
+  const double own = std::min(seconds(length) / seconds(kFadeMemory), 0.75 * most_loss_);
+  faded_ = std::min(faded_ * std::exp(-seconds(since) / seconds(kFadeMemory)) + own, 1.5 * most_loss_);
+}
+
+void UnrepeatedAir::Loss::add(const Loss& more, double aging) {
+  sent = sent * std::exp(-aging) + more.sent;
+  lost = lost * std::exp(-aging) + more.lost;
+}
+
+bool UnrepeatedAir::keeps_losing() const { return losing_for_ >= kSpansOfLastingLoss; }
 
 bool UnrepeatedAir::awaits_answer(Instant now) const {
   return !sent_.empty() && now - sent_.back().time <= kLongestWaitForAnswer;
+}
+
+Instant UnrepeatedAir::unanswered_since() const {
+  const auto oldest = std::ranges::find_if(sent_, [](const Sent& each) { return each.size > 0; });
+  return oldest != sent_.end() ? oldest->time : Instant::max();
 }
 
 bool UnrepeatedAir::is_held_up(Instant now) const {

@@ -1,6 +1,7 @@
 // What a relay has been sent, and has yet to say that it has repeated.
 #pragma once
 
+#include <algorithm>
 #include <list>
 #include <memory>
 
@@ -19,22 +20,54 @@ class UnrepeatedAir {
     std::shared_ptr<Bytes> datagram;
   };
 
+  /// Terminals can be relied on to mend `most_loss`, which is a share of the bytes. A relay does not know the
+  /// feed's. It bears half, and passes any lesser loss on in its own count.
+  void bear(double most_loss) { most_loss_ = most_loss; }
+  /// It has lost another server's air, so one outage is enough to show that it keeps fading.
+  void expect_fades() { faded_ = std::max(faded_, most_loss_); }
+
   void sent(Sent datagram);
-  /// Gives what the answer vouches for. It drops an outage, and whatever is lost while under half gets
-  /// through.
+  /// Gives what the answer vouches for. It drops an outage, and whatever is lost while too much is.
   std::vector<Bytes> answered(const wire::RelayAnswer& answer);
 
   [[nodiscard]] bool awaits_answer(Instant now) const;
   /// The air is being sent, and lately little or none of it has been vouched for.
   [[nodiscard]] bool is_held_up(Instant now) const;
+  /// It has lost over `most_loss` for longer than one outage could explain.
+  [[nodiscard]] bool keeps_losing() const;
+  /// Its outages have lately taken over that share of the time, which one alone cannot.
+  [[nodiscard]] bool keeps_fading() const { return faded_ > most_loss_; }
+  /// The share that it has lately lost of what it vouched for.
+  [[nodiscard]] double ordinary_loss() const { return std::max(vouched_.share(), 0.0); }
+  /// When the last datagram was sent that it has vouched for, and the last that it has lost.
+  [[nodiscard]] Instant vouched_until() const { return vouched_until_; }
+  [[nodiscard]] Instant lost_until() const { return lost_until_; }
+  /// When the oldest was sent that it should count, and has not yet answered for.
+  [[nodiscard]] Instant unanswered_since() const;
 
  private:
-  bool is_lost(const std::list<Sent>& stretch, std::uint64_t repeated);
+  /// In bytes, which fade with age.
+  struct Loss {
+    double sent = 0;
+    double lost = 0;
 
+    void add(const Loss& more, double aging);
+    [[nodiscard]] double share() const { return sent > 0 ? lost / sent : 0; }
+  };
+
+  bool is_lost(const std::list<Sent>& stretch, std::uint64_t repeated);
+  void note_fade(Duration length, Duration since);
+
+  double most_loss_ = 0.5;
   std::list<Sent> sent_;
   std::uint64_t repeated_before_ = 0;
-  double recent_surplus_ = 0;  ///< Of the bytes that were repeated over those that were not.
+  Loss recent_;
+  Loss vouched_;
+  double losing_for_ = 0;  ///< In the spans over which those fade.
+  double faded_ = 0;
   Instant judged_until_;
+  Instant vouched_until_;
+  Instant lost_until_;
   Instant last_sent_;
   std::optional<Instant> unvouched_since_;
 };

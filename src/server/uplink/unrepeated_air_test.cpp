@@ -20,7 +20,18 @@ class AirForARelay : public testing::Test {
   static wire::RelayAnswer answer(std::uint64_t packets, std::uint8_t last) {
     return {.repeated = 100 * packets, .last = wire::name_for_relays(packet(last))};
   }
+  /// Sends ten packets in each 20 ms. Gives how many were vouched for.
+  std::size_t carry(int answers, std::uint64_t repeated_of_ten) {
+    std::size_t vouched = 0;
+    for (; answers > 0; --answers, now += std::chrono::milliseconds(20)) {
+      for (int count = 0; count < 10; ++count) send({++newest});
+      vouched += air.answered(answer(repeated += repeated_of_ten, newest)).size();
+    }
+    return vouched;
+  }
 
+  std::uint8_t newest = 0;
+  std::uint64_t repeated = 0;
   Instant now{std::chrono::hours(1)};
   UnrepeatedAir air;
 };
@@ -66,6 +77,39 @@ TEST_F(AirForARelay, IsVouchedForThroughOrdinaryLossButNotThroughAnOutage) {
   now += std::chrono::milliseconds(400);
   send({14});
   EXPECT_TRUE(air.answered(answer(10, 14)).empty());
+}
+
+TEST_F(AirForARelay, IsNotVouchedForThroughMoreLossThanTerminalsBear) {
+  air.bear(0.15);
+  EXPECT_EQ(carry(100, 9), 1000);
+  EXPECT_EQ(carry(15, 7), 150) << "it may be chance";
+  carry(25, 7);
+  EXPECT_EQ(carry(100, 7), 0);
+  EXPECT_TRUE(air.keeps_losing());
+}
+
+TEST_F(AirForARelay, DoesNotKeepLosingForOneOutage) {
+  air.bear(0.15);
+  carry(100, 10);
+  carry(24, 0);
+  for (int answers = 0; answers < 200; ++answers, carry(1, 10)) ASSERT_FALSE(air.keeps_losing());
+}
+
+TEST_F(AirForARelay, KeepsFadingThroughTheGoodSpellsBetweenItsOutages) {
+  air.bear(0.15);
+  for (int fades = 1; fades <= 12; ++fades) {
+    carry(24, 0);
+    carry(36, 10);
+    if (fades == 1 || fades > 6) {
+      EXPECT_EQ(air.keeps_fading(), fades > 1) << fades;
+    }
+  }
+  carry(250, 10);
+  air.expect_fades();
+  EXPECT_FALSE(air.keeps_fading());
+  carry(24, 0);
+  carry(1, 10);
+  EXPECT_TRUE(air.keeps_fading()) << "a handover begins the count afresh";
 }
 
 TEST_F(AirForARelay, IsVouchedForByALaterDatagramThatIsNotAwaited) {

@@ -11,8 +11,10 @@ constexpr int kReviewsThatAReadLasts = 30;
 void WitnessDoubt::review(const failover::Reach& all) {
   ChannelSet read;
   ChannelSet unread;
+  reports_.clear();
   for (const failover::WitnessReport& report : all.reports) {
     if (report.behind != behind_) continue;
+    reports_.push_back(report);
     read |= report.read;
     unread |= report.unread;
   }
@@ -26,6 +28,15 @@ void WitnessDoubt::review(const failover::Reach& all) {
     reviews = read.has(channel) ? 0 : reviews + 1;
     if (reviews > kReviewsThatAReadLasts) lately_read_.remove(channel);
   }
+}
+
+std::optional<Version> WitnessDoubt::version_read(Lineage lineage, ChannelIndex channel) const {
+  std::optional<Version> newest = lately_read_.has(channel) ? std::optional<Version>(0) : std::nullopt;
+  for (const failover::WitnessReport& report : reports_) {
+    if (const auto own = report.versions.find(channel); own != report.versions.end())
+      newest = std::max(newest.value_or(0), report.lineage == lineage ? own->second : 0);
+  }
+  return newest;
 }
 
 }  // namespace kestrel::uplink

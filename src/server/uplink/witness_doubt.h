@@ -21,10 +21,13 @@ class WitnessDoubt {
   }
   /// Some witness has read these within the last few seconds.
   [[nodiscard]] ChannelSet lately_read() const { return lately_read_; }
+  /// The newest version of that lineage that one has read. Nothing if none listens to the channel.
+  [[nodiscard]] std::optional<Version> version_read(Lineage lineage, ChannelIndex channel) const;
 
  private:
   std::string behind_;
-  bool awaits_first_word_ = true;  ///< A restart must not hide what was said before it.
+  bool awaits_first_word_ = true;                 ///< A restart must not hide what was said before it.
+  std::vector<failover::WitnessReport> reports_;  ///< Of the last review.
   ChannelSet unread_;
   ChannelSet lately_read_;
   ByChannel<int> reviews_since_read_{};

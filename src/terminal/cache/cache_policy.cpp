@@ -10,6 +10,7 @@ using namespace std::chrono_literals;
 constexpr Duration kTidyInterval = 200ms;
 constexpr Duration kCompactionInterval = 2s;
 constexpr Duration kModelSweepInterval = 10s;
+constexpr Duration kOwnMarketInterval = 1s;
 constexpr Duration kLately = 10s;
 /// A cache that still lacks pages after this many turns is taken to be as full as it will get.
 constexpr int kMostFillingTurns = 4;
@@ -263,6 +264,23 @@ void CachePolicy::renew_solved_pages() {
   }
 }
 
+void CachePolicy::weigh_own_market() {
+  GroupSet groups = 0;
+  std::size_t bytes = 0;
+  for (GroupSet left = groups_of(kOtherSection) & layout_.all_groups(); left != 0;) {
+    const GroupIndex group = take_lowest(left);
+    if (disks_.plan(group).kind == wire::DiskPlan::Kind::kRows) continue;
+    groups |= only(group);
+    bytes += disks_.plan(group).bytes;
+  }
+  // Pages grow between two weighings, and those from the live code need room in which to be solved.
+  const double margin = disks_.live_groups() != 0 ? 2 : 1.125;
+  for (const OwnMarket::Claim claim : {OwnMarket::Claim::kKept, OwnMarket::Claim::kRead}) {
+    claimed_bytes_[static_cast<std::size_t>(claim)] =
+        share_of(own_market_.bytes_with(claim, groups, bytes / disks_.open_pages()), margin);
+  }
+}
+
 void CachePolicy::tidy(std::size_t bytes, Instant now) {
   budget_ = bytes;
   bool recoded = recoder_.collect();
@@ -280,6 +298,10 @@ void CachePolicy::tidy(std::size_t bytes, Instant now) {
   if (recoding_.shortfall(recoding_room(), layout_.all_groups()) > 0) drop_spare_old_values();
   if (recoder_.has_room() && !short_of_time_) recoding_.start(recoder_, recoding_room());
   if (!short_of_time_) renew_solved_pages();
+  if (share_ < cache_bytes_ && now - weighed_ >= kOwnMarketInterval) {
+    weighed_ = now;
+    weigh_own_market();
+  }
   if (now - models_swept_ < kModelSweepInterval) return;
   models_swept_ = now;
   pages_.forget_unused_models();

@@ -56,6 +56,10 @@ class CachePolicy {
   /// That later group is evicted only with the first.
   void keep_with_prices(std::optional<GroupIndex> group) { with_prices_ = group ? only(*group) : 0; }
   [[nodiscard]] OwnMarket& own_market() { return own_market_; }
+  /// About how much memory it needs for the other section's pages with that claim.
+  [[nodiscard]] std::size_t claimed_bytes(OwnMarket::Claim claim) const {
+    return claimed_bytes_[static_cast<std::size_t>(claim)];
+  }
   /// Pages of keys that are not to be evicted.
   void protect(std::set<PageNumber> key_pages) { protected_ = std::move(key_pages); }
   /// Call with the version of each page or row that comes, so that the ring reaches back far enough for the
@@ -118,6 +122,7 @@ class CachePolicy {
   [[nodiscard]] RecodingRoom recoding_room() const;
   /// Recodes the old pages of the groups in the live code, which no airing will replace.
   void renew_solved_pages();
+  void weigh_own_market();
   void drop_spare_old_values();
   void give_up_old_pages(Section section);
   /// Keeps no reports for the oldest snapshots, until those for the rest take at most this share of the
@@ -152,6 +157,8 @@ class CachePolicy {
   GroupSet with_prices_ = 0;
   BySection<double> lag_{};  ///< In versions: how late pages have lately come.
   bool short_of_time_ = false;
+  std::array<std::size_t, 3> claimed_bytes_{};
+  Instant weighed_;
   Instant tidied_;
   Instant compacted_;
   Instant models_swept_;

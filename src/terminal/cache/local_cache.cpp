@@ -72,6 +72,7 @@ void LocalCache::apply(Section section, const repair::StreamRecord& record,
         }
         if (section == kFirstSection) {
           tracked_.keys().apply(changes);
+          for (const Listing& listing : changes.listings) spilled_.consider(listing.id);
           followed_.apply(changes);
           key_places_.note_removals(changes.removals, record.version);
         }
@@ -135,6 +136,7 @@ bool LocalCache::take(const wire::PageFrame& frame) {
 }
 
 bool LocalCache::take(const wire::RowsFrame& frame) {
+  for (const RecordId id : frame.ids) spilled_.consider(id);
   // Rows that repair has brought late are not worth a ring that takes the memory of symbols.
   latest_rows_ = std::max(latest_rows_, frame.version);
   if (frame.version == latest_rows_ || disks_.live_groups() == 0) {
@@ -181,7 +183,7 @@ bool LocalCache::evict_protected_page() {
 }
 
 std::size_t LocalCache::bytes_per_key() const {
-  return tracked_.memory_bytes() / std::max<std::size_t>(tracked_.keys().size() + keyless_items_, 1);
+  return read_bytes() / std::max<std::size_t>(tracked_.keys().size() + keyless_items_, 1);
 }
 
 std::size_t LocalCache::tracked_bytes(std::size_t unwatched) const {
@@ -191,7 +193,7 @@ std::size_t LocalCache::tracked_bytes(std::size_t unwatched) const {
 
 std::size_t LocalCache::memory_bytes(std::size_t unwatched) const {
   return reader_.memory_bytes() + followed_.memory_bytes() + key_places_.memory_bytes() +
-         tracked_bytes(unwatched) + live().memory_bytes() + policy_.memory_bytes();
+         tracked_bytes(unwatched) + spilled_.memory_bytes() + live().memory_bytes() + policy_.memory_bytes();
 }
 
 void LocalCache::tidy(std::size_t bytes, std::size_t unwatched, Instant now) {
@@ -208,6 +210,7 @@ void LocalCache::tidy(std::size_t bytes, std::size_t unwatched, Instant now) {
     const std::size_t allowance = tight ? 0 : watch_allowance(policy_.share());
     keys.shed((allowance - std::min(allowance, watched)) / key_bytes);
   }
+  spilled_.maintain(layout_.all_groups(), now);
   solved_.work(policy_.share() / 3 * 2, now);
   hold_for_symbols();
   const std::size_t others = memory_bytes(unwatched) - policy_.memory_bytes();
@@ -262,6 +265,7 @@ void LocalCache::give_up_symbols(Saving saving, std::size_t bytes, Instant now) 
 }
 
 void LocalCache::give_up(Saving saving, std::size_t bytes, Instant now) {
+  if (saving == Saving::kSpilledRecords) return spilled_.give_up(bytes);
   if (saving == Saving::kSymbols || saving == Saving::kStrands) return give_up_symbols(saving, bytes, now);
   if (saving != Saving::kRecentRecords) return policy_.give_up(saving, bytes, now);
   tracked_.keys().shed(0);

@@ -107,13 +107,20 @@ class LocalCache {
   [[nodiscard]] std::uint64_t pages_loaded() const { return pages_loaded_; }
   [[nodiscard]] std::uint64_t pages_revalidated() const { return pages_revalidated_; }
 
-  /// What tracked records take, apart from that many which only reads hold.
+  /// What the records that are tracked for reads take.
+  [[nodiscard]] std::size_t read_bytes() const {
+    return tracked_.memory_bytes() - std::min(tracked_.memory_bytes(), spilled_.memory_bytes());
+  }
+  /// The same, apart from that many which only reads hold.
   [[nodiscard]] std::size_t tracked_bytes(std::size_t unwatched) const;
 
   /// What a tracked record takes, on average.
   [[nodiscard]] std::size_t bytes_per_key() const;
 
  private:
+  /// Kept records that the live code does not pack may take this part of the cache.
+  static constexpr std::size_t kSpilledDivisor = 6;
+
   void hold_for_symbols();
   void give_up_symbols(Saving saving, std::size_t bytes, Instant now);
   [[nodiscard]] bool scan_needs(const KeyRange& range) const;
@@ -138,7 +145,9 @@ class LocalCache {
   FollowedPages followed_{rings_[kFirstSection]};
   TrackedRecords tracked_{layout_, reader_, lookup_, rings_};
   KeyPlaces key_places_;
-  SolvedPages solved_{layout_, reader_, pages_, policy_.own_market(), tracked_.live()};
+  SpilledRecords spilled_{pages_, disks_, policy_.own_market(), tracked_.items(),
+                          cache_bytes_ / kSpilledDivisor};
+  SolvedPages solved_{layout_, reader_, pages_, policy_.own_market(), tracked_.live(), spilled_};
   std::size_t keyless_items_ = 0;
   std::set<PageNumber> scanned_pages_;
   std::vector<std::string> scan_needs_;

@@ -5,7 +5,7 @@ namespace {
 
 /// Favouring a sixth of the market makes a scattered read wait up to a fifth longer. Reads that range more
 /// widely get no favour.
-constexpr std::size_t kMostFavouredDivisor = 6;
+constexpr double kMostFavoured = 1.0 / 6;
 
 }  // namespace
 
@@ -15,12 +15,17 @@ void OwnMarket::note_read(std::span<const std::string> keys) {
   for (auto& touches : touches_) touches <<= 1;
   for (const std::string& key : keys) touches_[stretch_of(key)].set(0);
   for (std::size_t stretch = 0; stretch < kStretches; ++stretch)
-    favoured_[stretch] = touches_[stretch].count() > 1;
-  if (favoured_.count() > kStretches / kMostFavouredDivisor) favoured_.reset();
+    repeated_[stretch] = touches_[stretch].count() > 1;
+}
+
+double OwnMarket::unused_favour() const {
+  // A channel of few pages has only so many stretches.
+  const std::size_t stretches = std::clamp<std::size_t>(pages_.table(kKeyGroup).pages(), 1, kStretches);
+  return kMostFavoured - static_cast<double>(repeated_.count()) / static_cast<double>(stretches);
 }
 
 OwnMarket::Claim OwnMarket::claim_of(PageNumber page) const {
-  if ((kept_prefixes_.empty() && favoured_.none()) ||
+  if ((kept_prefixes_.empty() && !favours_reads()) ||
       pages_.table(kKeyGroup).find(record_id(page, 0)) == nullptr)
     return Claim::kNone;
   const KeyRange range = pages_.range_of(page);
@@ -28,7 +33,27 @@ OwnMarket::Claim OwnMarket::claim_of(PageNumber page) const {
     return range.contains(prefix) || range.lower.starts_with(prefix);
   };
   if (std::ranges::any_of(kept_prefixes_, overlaps)) return Claim::kKept;
-  return favoured_[stretch_of(range.lower)] ? Claim::kRead : Claim::kNone;
+  return favours_reads() && repeated_[stretch_of(range.lower)] ? Claim::kRead : Claim::kNone;
+}
+
+std::size_t OwnMarket::bytes_with(Claim claim, GroupSet groups, std::size_t usual_bytes) const {
+  if (claim == Claim::kKept ? kept_prefixes_.empty() : !favours_reads()) return 0;
+  std::size_t claimed = 0;
+  std::size_t held = 0;
+  std::size_t held_bytes = 0;
+  pages_.table(kKeyGroup).each([&](PageNumber page, const CachedPage&) {
+    if (claim_of(page) != claim) return;
+    ++claimed;
+    std::size_t bytes = 0;
+    for (GroupSet left = groups; left != 0;) {
+      const std::span slices = pages_.table(take_lowest(left)).overlapping(page);
+      if (slices.empty()) return;
+      for (const CachedPage& slice : slices) bytes += sizeof slice + slice.size;
+    }
+    ++held;
+    held_bytes += bytes;
+  });
+  return claimed * (held > 0 ? held_bytes / held : usual_bytes);
 }
 
 }  // namespace kestrel::core

@@ -18,8 +18,16 @@ class OwnMarket {
 
   /// Call once for each read that needs more than prices.
   void note_read(std::span<const std::string> keys);
+  /// By how much the share of the pages that reads keep touching is less than may be favoured.
+  [[nodiscard]] double unused_favour() const;
+  /// Whether that is so of all the terminal's channels together. The whole of a small one may then be
+  /// favoured.
+  void set_narrow_overall(bool is_narrow) { is_narrow_overall_ = is_narrow; }
   /// A page has no claim unless its keys are cached.
   [[nodiscard]] Claim claim_of(PageNumber page) const;
+  /// What the pages with a claim take in these groups. One that is not cached counts as the mean of those
+  /// that are, or as `usual_bytes` while none is.
+  [[nodiscard]] std::size_t bytes_with(Claim claim, GroupSet groups, std::size_t usual_bytes) const;
 
  private:
   /// The pages are divided, in the order of their keys, into this many equal stretches.
@@ -29,10 +37,15 @@ class OwnMarket {
     return static_cast<std::size_t>(pages_.share_before(key) * kStretches);
   }
 
+  [[nodiscard]] bool favours_reads() const {
+    return repeated_.any() && (is_narrow_overall_ || unused_favour() >= 0);
+  }
+
   const PageCache& pages_;
   std::vector<std::string> kept_prefixes_;
   std::array<std::bitset<16>, kStretches> touches_;  ///< By each of the latest reads.
-  std::bitset<kStretches> favoured_;
+  std::bitset<kStretches> repeated_;
+  bool is_narrow_overall_ = false;
 };
 
 }  // namespace kestrel::core

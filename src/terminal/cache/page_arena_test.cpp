@@ -46,7 +46,8 @@ TEST_F(Arena, GivesBackPagesOfEverySizeAndThenItsMemory) {
   for (int step = 0; step < 3000; ++step) {
     if (pages.empty() || random() % 5 < 3) {
       const std::array<std::size_t, 5> sizes{0, 1024, random() % 50, random() % 3000, random() % 20'000};
-      pages.push_back(add(random() % 3, sizes.at(random() % sizes.size())));
+      const auto size = sizes.at(random() % sizes.size());
+      pages.push_back(add(random() % 3, size));
     } else {
       std::swap(pages[random() % pages.size()], pages.back());
       remove(pages.back());

@@ -23,6 +23,8 @@ enum class Saving : std::uint8_t {
   kSymbols,
   /// Pages of the groups after the first. Of every kind of page, those that air soonest go first.
   kOtherPages,
+  /// Kept records that the live code does not pack.
+  kSpilledRecords,
   /// The reports of a long snapshot, and the rest of what reads have taken from symbols. They then wait for
   /// their records' own rows.
   kStrands,

@@ -58,7 +58,10 @@ void SolvedPages::put(const live_code::Table& table, PageNumber page, const Live
     for (const live_code::Cell& cell : packing.cells()) columns.emplace_back(cell.alphabet.has_value());
     for (std::size_t row = 0; row < most_rows && slot < packed.records.size(); ++row, ++slice.end_slot) {
       const std::optional<std::vector<Value>> values = packing.unpack(packed.records[slot++]);
-      if (!values) break;
+      if (!values) {
+        spilled_.consider(record_id(page, slice.end_slot));
+        break;
+      }
       for (std::size_t place = 0; place < columns.size(); ++place) columns[place].set(row, (*values)[place]);
     }
     if (slice.end_slot > slice.first_slot) put_slice(table.groups(), slice, columns);

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "terminal/cache/live_table.h"
-#include "terminal/cache/own_market.h"
+#include "terminal/cache/spilled_records.h"
 
 namespace kestrel::core {
 
@@ -13,8 +13,8 @@ class SolvedPages {
  public:
   /// All must outlive it.
   SolvedPages(const Layout& layout, const PageReader& reader, PageCache& pages, const OwnMarket& market,
-              LiveTable& live)
-      : layout_(layout), reader_(reader), pages_(pages), market_(market), live_(live) {}
+              LiveTable& live, SpilledRecords& spilled)
+      : layout_(layout), reader_(reader), pages_(pages), market_(market), live_(live), spilled_(spilled) {}
 
   /// Caches a few of those that have been solved. All of them are to take at most about `bytes`. Throws
   /// FormatError.
@@ -32,6 +32,7 @@ class SolvedPages {
   PageCache& pages_;
   const OwnMarket& market_;
   LiveTable& live_;
+  SpilledRecords& spilled_;
   std::vector<PageNumber> wanted_;
   Instant chosen_;
   Instant worked_;

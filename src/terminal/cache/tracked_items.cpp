@@ -322,7 +322,6 @@ void TrackedItems::revalidate(const wire::WindowFrame& window) {
 }
 
 std::size_t TrackedItems::memory_bytes() const {
-  constexpr std::size_t kItemBytes = sizeof(Items::value_type) + 64;
   constexpr std::size_t kLackBytes = 48;
   const std::size_t copy_bytes =
       staged_.empty() ? 0 : sizeof(ItemCopy) + staged_.back().values.size() * sizeof(Value);

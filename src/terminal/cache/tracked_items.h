@@ -39,6 +39,9 @@ struct TrackedItem {
 
 class TrackedItems {
  public:
+  /// What an item takes besides its values.
+  static constexpr std::size_t kItemBytes = sizeof(std::pair<RecordId, TrackedItem>) + 64;
+
   /// Both must outlive it.
   TrackedItems(const Layout& layout, const BySection<ReportRing>& rings) : layout_(layout), rings_(rings) {}
 

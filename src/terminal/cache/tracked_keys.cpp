@@ -121,6 +121,15 @@ std::vector<std::string_view> TrackedKeys::unknown(const KeyRange& range) const 
           range.upper ? unknown_.lower_bound(std::max(range.lower, *range.upper)) : unknown_.end()};
 }
 
+std::vector<const TrackedKeys::Entry*> TrackedKeys::held(const KeyRange& range) const {
+  std::vector<const Entry*> entries;
+  for (auto entry = by_key_.lower_bound(range.lower); entry != by_key_.end() && range.contains(entry->first);
+       ++entry) {
+    if (entry->second.readers > 0) entries.push_back(&*entry);
+  }
+  return entries;
+}
+
 void TrackedKeys::stage(std::vector<KeyCopy> copies) {
   for (KeyCopy& copy : copies) {
     const auto entry = by_key_.find(copy.key);

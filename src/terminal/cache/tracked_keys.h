@@ -48,6 +48,11 @@ class TrackedKeys {
   static void add_needs(Needs& needs, std::span<Entry* const> held, GroupSet groups);
   /// Roughly what a key and its item cost, before their own bytes.
   static constexpr std::size_t kRecordBytes = 280;
+  /// The same with those.
+  static std::size_t bytes_of(const Entry& entry) {
+    const auto& [key, tracked] = entry;
+    return kRecordBytes + key.size() + (tracked.item != nullptr ? tracked.item->values.memory_bytes() : 0);
+  }
 
   /// Both must outlive it.
   TrackedKeys(TrackedItems& items, const ReportRing& ring) : items_(items), ring_(ring) {}
@@ -74,6 +79,8 @@ class TrackedKeys {
   }
   /// Those in a range, in order, that have no copy.
   [[nodiscard]] std::vector<std::string_view> unknown(const KeyRange& range) const;
+  /// Those in a range, in order, that some read holds.
+  [[nodiscard]] std::vector<const Entry*> held(const KeyRange& range) const;
   [[nodiscard]] bool is_unknown(std::string_view key) const { return unknown_.contains(key); }
   [[nodiscard]] bool any_unknown() const { return !unknown_.empty(); }
 

@@ -15,8 +15,10 @@ TEST(AddedMark, IsReadAsSoonAsThePricesAre) {
   std::size_t listed = kUpgradedRecords;
   rig.traffic = [&] {
     const auto any_key = [&] { return numbered_key(rig.random() % kUpgradedRecords); };
-    return std::vector{set_bid(any_key(), static_cast<std::int64_t>(rig.random() % 100)),
-                       set_name(any_key(), noise(rig.random, 200)), set_bid(numbered_key(listed++), 1)};
+    const auto bid = static_cast<std::int64_t>(rig.random() % 100);
+    const Command tick = set_bid(any_key(), bid);
+    const std::string name = noise(rig.random, 200);
+    return std::vector{tick, set_name(any_key(), name), set_bid(numbered_key(listed++), 1)};
   };
   rig.run(5s);
   const FieldIndex field = rig.add_field(std::string(kDropMarkName));
@@ -34,7 +36,9 @@ TEST(AddedMark, IsReadAsSoonAsThePricesAreAfterAFade) {
   Rig rig(noisy_store(kUpgradedRecords / 10, 200));
   rig.traffic = [&] {
     const auto any_key = [&] { return numbered_key(rig.random() % (kUpgradedRecords / 10)); };
-    return std::vector{set_bid(any_key(), 1), set_name(any_key(), noise(rig.random, 1600))};
+    const Command tick = set_bid(any_key(), 1);
+    const std::string name = noise(rig.random, 1600);
+    return std::vector{tick, set_name(any_key(), name)};
   };
   rig.add_field(std::string(kDropMarkName));
   rig.run(10s);

@@ -96,6 +96,7 @@ void AnswerGate::abort_outdated(Pins& pins, Instant now) const {
                 kSetBack);
   pins.abort_if([&](const Commit& commit) { return !floor_.past_start(commit); }, AbortCause::kTimeMissed,
                 "the snapshot names a time before this terminal's start");
+  pins.abort_passed_in(channels_.heard());
   pins.abort_outdated_refusals(channels_.feed().lineage().number());
 }
 

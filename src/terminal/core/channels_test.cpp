@@ -118,6 +118,21 @@ TEST_F(Channels, OneWhoseReportsQueueAtTheSenderIsWaitedFor) {
   EXPECT_EQ(answered_share(both, 5s), 1);
 }
 
+TEST_F(Channels, SoIsOneWhoseCarrierIsLateAsWell) {
+  clear_skies();
+  carriers[1].delay = 1150ms;
+  const core::ReadId both = terminal->open(across("AB"));
+  run(10s);
+  std::mt19937_64 random(3);  // NOLINT(cert-*): tests must repeat
+  for (int batch = 0; batch < 12; ++batch) {
+    std::vector<Command> names;
+    for (std::size_t number = 100; number < 300; ++number)
+      names.push_back(set_name(key('B', number), noise(random, 1000)));
+    commit(names);
+    EXPECT_EQ(answered_share(both, 2130ms), 1) << pending.reason;
+  }
+}
+
 TEST_F(Channels, OneThatIsAheadHasAGapAsSoonAsItMissesAVersion) {
   clear_skies();
   carriers[2].delay = 1100ms;
@@ -234,6 +249,30 @@ TEST_F(Channels, ASnapshotHasOneVersionInAllEvenOneThatWasDarkThen) {
     EXPECT_EQ(read({.prefix = "", .limit = 2000, .pin = pin}).value().table.rows(), 1500U);
   }
   EXPECT_LT(read({.pin = pins[1]}).value().time - time, 100ms);
+}
+
+TEST_F(Channels, APinByTimeOutlastsAFadeInWhichAnotherComesBackFromALongGap) {
+  clear_skies();
+  run(10s);
+  carriers[1].loss = 1;
+  run(90s);
+  carriers[0].loss = carriers[2].loss = 1;
+  const FeedTime time = wall() + 200ms;
+  const auto open_at_that_time = [&](std::string_view letters) {
+    return terminal->open({.keys = across(letters).keys, .pin = terminal->pin({.time = time}, now)});
+  };
+  const core::ReadId repaired = open_at_that_time("A");
+  const core::ReadId skipped = open_at_that_time("B");
+  run(1s);
+  carriers[1].loss = 0;
+  run(4s);
+  EXPECT_FALSE(await(skipped, 0s));
+  EXPECT_EQ(pending.abort_cause, core::AbortCause::kTimeMissed);
+  carriers[0].loss = 0;
+  const std::optional<core::CoreAnswer> answer = await(repaired);
+  ASSERT_TRUE(answer) << pending.reason;
+  EXPECT_GE(answer->time, time);
+  EXPECT_LT(answer->time - time, 100ms);
 }
 
 TEST_F(Channels, ReadsFollowKeysThatMoveAndSnapshotsDoNot) {

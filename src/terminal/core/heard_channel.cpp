@@ -8,13 +8,12 @@ constexpr std::size_t kLeastRoomForReads = 400'000;
 
 }  // namespace
 
-HeardChannel::HeardChannel(ChannelIndex index, FollowedFeed& feed, Pins& pins, ReadsMemory& reads_memory,
+HeardChannel::HeardChannel(ChannelIndex index, FollowedFeed& feed, SharedByReads& shared,
                            std::uint32_t least_key_serial)
     : feed_(feed),
-      pins_(pins),
+      pins_(shared.pins),
       tuner_(index, feed, least_key_serial, *this),
-      reads_(std::max<std::size_t>(feed.settings().cache_bytes / 4 * 3, kLeastRoomForReads), pins,
-             reads_memory) {}
+      reads_(std::max<std::size_t>(feed.settings().cache_bytes / 4 * 3, kLeastRoomForReads), shared) {}
 
 void HeardChannel::reset() {
   reads_.forget_cache();
@@ -23,9 +22,9 @@ void HeardChannel::reset() {
   repairs_ = {};
 }
 
-void HeardChannel::on_commit(const Commit& commit, bool after_skip) {
+void HeardChannel::on_commit(const Commit& commit) {
   last_stamp_ = commit.reading();
-  pins_.committed(commit, after_skip);
+  pins_.committed(commit, index());
 }
 
 void HeardChannel::advance(Instant now) {
@@ -75,6 +74,8 @@ MemoryNeed HeardChannel::memory_need() const {
     }
     pages.bytes = std::max(pages.bytes, held);
   }
+  need.kept_bytes = cache->policy().claimed_bytes(OwnMarket::Claim::kKept);
+  need.favoured_bytes = cache->policy().claimed_bytes(OwnMarket::Claim::kRead);
   return need;
 }
 

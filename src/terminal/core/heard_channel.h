@@ -13,9 +13,8 @@ namespace kestrel::core {
 /// Calls that decode throw FormatError if what is held makes no sense.
 class HeardChannel final : TunerListener {
  public:
-  /// `feed` and `pins` are the whole terminal's, and must outlive it.
-  HeardChannel(ChannelIndex index, FollowedFeed& feed, Pins& pins, ReadsMemory& reads_memory,
-               std::uint32_t least_key_serial);
+  /// `feed` and `shared` are the whole terminal's, and must outlive it.
+  HeardChannel(ChannelIndex index, FollowedFeed& feed, SharedByReads& shared, std::uint32_t least_key_serial);
 
   [[nodiscard]] ChannelIndex index() const { return tuner_.channel(); }
   [[nodiscard]] Tuner& tuner() { return tuner_; }
@@ -51,7 +50,7 @@ class HeardChannel final : TunerListener {
   [[nodiscard]] PageLoss loss() const { return losses_.loss(); }
 
  private:
-  void on_commit(const Commit& commit, bool after_skip) override;
+  void on_commit(const Commit& commit) override;
   void on_applied(Version version) override { reads_.reached(version, *tuner_.cache()); }
 
   [[nodiscard]] ReadLoad read_load() const {

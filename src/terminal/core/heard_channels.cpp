@@ -7,6 +7,7 @@ namespace {
 
 /// The reports that wait for a late channel may take this part of the memory.
 constexpr std::size_t kHeldReportsDivisor = 4;
+constexpr Duration kMovesInterval = std::chrono::milliseconds(500);
 
 }  // namespace
 
@@ -21,7 +22,7 @@ HeardChannels::HeardChannels(const CoreSettings& settings, const Remembered& rem
 
 void HeardChannels::add(ChannelSet channels) {
   for (const ChannelIndex index : channels - heard_) {
-    by_index_[index] = &channels_.emplace_back(index, feed_, pins_, reads_memory_, key_serial_);
+    by_index_[index] = &channels_.emplace_back(index, feed_, shared_, key_serial_);
     tuners_.push_back(&channels_.back().tuner());
   }
   heard_ |= channels;
@@ -30,8 +31,8 @@ void HeardChannels::add(ChannelSet channels) {
 void HeardChannels::on_reset() {
   for (HeardChannel& channel : channels_) channel.reset();
   version_ = {};
-  pins_.forget_time();
-  pins_.begin_lineage();
+  pins().forget_time();
+  pins().begin_lineage();
 }
 
 void HeardChannels::on_schema(const Schema& schema) {
@@ -126,10 +127,70 @@ void HeardChannels::advance(Instant now) {
   retire_keys(now);
 }
 
+void HeardChannels::follow_moves() {
+  std::size_t room = feed_.settings().cache_bytes / 3 * 2;
+  for (HeardChannel& channel : channels_) {
+    if (LocalCache* cache = channel.heard_cache())
+      room -= std::min(room, channel.reads().lasting_bytes(*cache));
+  }
+  std::array<std::vector<const TrackedKeys::Entry*>, kMaxChannels> moving;
+  for (const KeyRun& run : feed_.router(KeyRoute::kFilling)->runs()) {
+    for (const ChannelIndex from :
+         heard_.has(run.channel) ? heard_ - ChannelSet::only(run.channel) : ChannelSet()) {
+      LocalCache* cache = by_index_[from]->heard_cache();
+      if (cache == nullptr) continue;
+      for (const TrackedKeys::Entry* entry : cache->tracked().keys().held(run.range)) {
+        room -= std::min(room, TrackedKeys::bytes_of(*entry));
+        if (room > 0) moving[run.channel].push_back(entry);
+      }
+    }
+  }
+  for (HeardChannel& channel : channels_) {
+    if (LocalCache* cache = channel.heard_cache()) channel.reads().expect(moving[channel.index()], *cache);
+  }
+}
+
+void HeardChannels::maintain(Instant now) {
+  trails().maintain(pins(), now, longest_cycle(heard_));
+  if (heard_.size() > 1 && now - moves_followed_ >= kMovesInterval) {
+    moves_followed_ = now;
+    follow_moves();
+  }
+  for (HeardChannel& channel : channels_) channel.maintain(now);
+}
+
+bool HeardChannels::free_spare() {
+  for (const auto let_go : {&OpenReads::free_arriving, &OpenReads::free_spare, &OpenReads::halve_reserves}) {
+    bool freed = false;
+    for (HeardChannel& channel : channels_) {
+      if (LocalCache* cache = channel.heard_cache()) freed |= std::invoke(let_go, channel.reads(), *cache);
+    }
+    if (!freed) continue;
+    share_out();
+    return true;
+  }
+  return false;
+}
+
+void HeardChannels::share_favour(std::span<const MemoryNeed> needs) {
+  const auto bytes_of = [&](std::size_t at) {
+    return static_cast<double>(needs[at].pages[kOtherSection].bytes + 1);
+  };
+  double unused = 0;
+  for (std::size_t at = 0; at < needs.size(); ++at) {
+    if (LocalCache* cache = tuners_[at]->cache())
+      unused += bytes_of(at) * cache->policy().own_market().unused_favour();
+  }
+  for (const Tuner* tuner : tuners_) {
+    if (LocalCache* cache = tuner->cache()) cache->policy().own_market().set_narrow_overall(unused >= 0);
+  }
+}
+
 void HeardChannels::share_out() {
   if (tuners_.size() == 1) return;
   std::vector<MemoryNeed> needs;
   for (const HeardChannel& channel : channels_) needs.push_back(channel.memory_need());
+  share_favour(needs);
   const std::vector<std::size_t> shares = share_memory(needs, feed_.settings().cache_bytes);
   const auto lack_of = [&](std::size_t at) {
     return needs[at].bytes() - std::min(needs[at].bytes(), shares[at]);

@@ -40,7 +40,8 @@ class HeardChannels final : FeedListener {
 
   [[nodiscard]] FollowedFeed& feed() { return feed_; }
   [[nodiscard]] const FollowedFeed& feed() const { return feed_; }
-  [[nodiscard]] Pins& pins() { return pins_; }
+  [[nodiscard]] Pins& pins() { return shared_.pins; }
+  [[nodiscard]] TrailUses& trails() { return shared_.trails; }
   [[nodiscard]] const SeatWatch& seat() const { return seat_; }
 
   /// A datagram of a channel that is not heard is dropped unread.
@@ -49,6 +50,8 @@ class HeardChannels final : FeedListener {
   void flush(Instant now);
   /// Flushes, and runs the timers of reception.
   void advance(Instant now);
+  /// Does a little for each read. Throws FormatError.
+  void maintain(Instant now);
   /// Shares out the memory afresh, and brings each channel within its share. Throws FormatError.
   void fit(Instant now);
   /// The same, if they are over the limit. A watch takes its memory between two batches of packets, and so do
@@ -57,7 +60,7 @@ class HeardChannels final : FeedListener {
 
  private:
   void on_reset() override;
-  void on_new_lineage() override { pins_.begin_lineage(); }
+  void on_new_lineage() override { pins().begin_lineage(); }
   void on_schema(const Schema& schema) override;
 
   void add(ChannelSet channels);
@@ -65,14 +68,19 @@ class HeardChannels final : FeedListener {
   void discover(ChannelSet channels);
   void move_on(Instant now);
   void share_out();
+  /// Tells each channel whether the ranges that are read repeatedly are a small part of the whole market.
+  void share_favour(std::span<const MemoryNeed> needs);
+  /// Has the keys that reads hold in one channel tracked also in that to which a split moves them.
+  void follow_moves();
+  bool free_spare();
   /// A signing key that one channel has seen replaced must not go on serving on another, which may be dark.
   void retire_keys(Instant now);
 
   FollowedFeed feed_;
   SeatWatch seat_;
   ChannelSet dropped_;  ///< Those that the seat lacks, and whose caches have gone.
-  Pins pins_;
-  ReadsMemory reads_memory_;
+  SharedByReads shared_{[this] { return free_spare(); }};
+  Instant moves_followed_;
   std::uint32_t key_serial_;  ///< The highest that any channel has heard.
   std::optional<Instant> key_changed_;
   std::list<HeardChannel> channels_;

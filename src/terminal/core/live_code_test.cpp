@@ -205,6 +205,18 @@ TEST_F(LiveCode, AKeptPrefixIsAnsweredAtOnceForManyTurns) {
   EXPECT_TRUE(rig.read({.keys = {numbered_key(1500)}}, 20s));
 }
 
+TEST_F(LiveCode, SoAreKeptRecordsThatTheTableDoesNotHold) {
+  rig.commit_now({set_name(numbered_key(1500), noise(rig.random, 2 * kBytes))});
+  rig.settings.keep = {"K00001"};
+  rig.power_on();
+  rig.run(60s);
+  const std::string listed = numbered_key(1200) + "+";
+  rig.commit_now({set_name(listed, noise(rig.random, kBytes))});
+  rig.run(40s);
+  for (const std::string& key : {numbered_key(1500), listed})
+    EXPECT_TRUE(rig.read({.keys = {key}}, 100ms)) << key;
+}
+
 TEST_F(LiveCode, AKeptPrefixIsRightThoughItsRowsCameLongBeforeTheirReports) {
   rig.loss = 0;
   // One of the first stripes begins just after the start, so its own rows make it whole, with no solving.

@@ -65,7 +65,17 @@ std::vector<std::size_t> share_memory(std::span<const MemoryNeed> needs, std::si
     logs.push_back({static_cast<double>(need.log_bytes)});
   }
   double left = grant(logs, grant(fixed, static_cast<double>(limit), shares), shares);
-  for (const Section section : kSections) left = grant(claims_for_pages(needs, section), left, shares);
+  left = grant(claims_for_pages(needs, kFirstSection), left, shares);
+  std::vector<Claim> rest = claims_for_pages(needs, kOtherSection);
+  for (const auto own_bytes : {&MemoryNeed::kept_bytes, &MemoryNeed::favoured_bytes}) {
+    std::vector<Claim> own = rest;
+    for (std::size_t at = 0; at < needs.size(); ++at) {
+      own[at].bytes = static_cast<double>(needs[at].*own_bytes);
+      rest[at].bytes -= std::min(rest[at].bytes, own[at].bytes);
+    }
+    left = grant(own, left, shares);
+  }
+  grant(rest, left, shares);
 
   const double scale = static_cast<double>(limit) / std::max(std::reduce(shares.begin(), shares.end()), 1.0);
   std::vector<std::size_t> bytes(shares.size());

@@ -128,7 +128,8 @@ TEST_F(FollowedKeys, SnapshotsThatBeginAlikeAndGoOnDifferentlyAllFinish) {
 
 TEST_F(FollowedKeys, TheTriesAddUpInAnyStepAndInAScan) {
   rig.traffic = [this] {
-    return std::vector{set_name(numbered_key(rig.random() % 40 * 500), noise(rig.random, 150))};
+    const std::string name = noise(rig.random, 150);
+    return std::vector{set_name(numbered_key(rig.random() % 40 * 500), name)};
   };
   const auto try_all = [this] {
     const core::PinId pin = rig.pin({.with_first_answer = true});

@@ -43,7 +43,10 @@ TEST(RecodingMemory, IsBoundedHoweverWellThePagesAreCompressed) {
   rig.run(12s);
   ASSERT_EQ(rig.status().pages_held, rig.status().pages_on_air);
   rig.drops = [](ByteView datagram) { return !wire::is_report_packet(datagram); };
-  rig.traffic = [&] { return std::vector{set_name(numbered_key(random() % kBonds), name_of(random()))}; };
+  rig.traffic = [&] {
+    const std::string name = name_of(random());
+    return std::vector{set_name(numbered_key(random() % kBonds), name)};
+  };
   rig.run(20s);
   EXPECT_GT(jobs, 0U);
   EXPECT_LT(most, 24'000'000U);

@@ -5,6 +5,8 @@ namespace kestrel::core {
 SpanningRead::SpanningRead(Query query, HeardChannels& channels)
     : channels_(channels), query_(std::move(query)), router_(present_router()) {
   channels_.lead().reads().check_size(query_);
+  if (query_.pin) step_ = channels_.trails().begin(query_);
+  if (query_.watch && !query_.pin) watched_trail_ = channels_.trails().add_watch(query_);
   cut();
 }
 
@@ -94,24 +96,48 @@ void SpanningRead::restart() {
   cut();
 }
 
+bool SpanningRead::work_on(std::size_t number, std::size_t keys) {
+  Part& part = parts_[number];
+  OpenReads& reads = part.channel->reads();
+  if (part.id == 0) {
+    std::optional<TrailStep> step = step_;
+    if (step && query_.prefix) step->number.second = number;
+    part.id = reads.add(std::move(part.query), step);
+  }
+  // A snapshot's counts change when it takes its version, and it must then have every record in hand.
+  if (query_.prefix && !query_.pin && !query_.piece) part.read().come_after(keys);
+  return reads.work(part.id, part.channel->heard_cache());
+}
+
+bool SpanningRead::work_on_reserve(std::size_t keys) {
+  std::optional<KeyCount> count = reading_.back()->read().key_count();
+  for (std::size_t number = needed_; number < parts_.size() && count && count->past; ++number) {
+    if (parts_[number].channel == nullptr) continue;
+    keys += *count->past;
+    if (work_on(number, keys)) return true;
+    count = parts_[number].read().key_count();
+  }
+  return false;
+}
+
 bool SpanningRead::work() {
   if (!refusal().empty()) return false;
   reading_.clear();
   follow_routes();
   std::size_t keys = 0;
   for (needed_ = 0; needed_ < parts_.size() && keys <= query_.limit;) {
-    Part& part = parts_[needed_++];
+    const Part& part = parts_[needed_++];
     if (part.channel == nullptr) continue;
-    OpenReads& reads = part.channel->reads();
-    if (part.id == 0) part.id = reads.add(std::move(part.query));
+    const bool has_more_work = work_on(needed_ - 1, keys);
     reading_.push_back(&part);
-    if (reads.work(part.id, part.channel->heard_cache())) return true;
+    if (has_more_work) return true;
     if (!query_.prefix) continue;
     // A later run is read only once the earlier ones are known to fall short of the limit.
     const std::optional<KeyCount> count = part.read().key_count();
+    keys += count ? count->keys : 0;
     if (!count || count->more) break;
-    keys += count->keys;
   }
+  if (watched_trail_ && work_on_reserve(keys)) return true;
   close_replaced();
   return false;
 }
@@ -129,6 +155,8 @@ void SpanningRead::close_replaced() {
 }
 
 void SpanningRead::close() {
+  if (step_) channels_.trails().end(*step_, !reading_.empty() && in_hand());
+  if (watched_trail_) channels_.trails().remove_watch(*watched_trail_);
   replace_parts();
   close_replaced();
 }

@@ -69,6 +69,10 @@ class SpanningRead {
   /// The channels that the query does not allow, by the names that the feed now gives them.
   [[nodiscard]] ChannelSet presently_barred() const;
   void follow_routes();
+  /// Does a little for a part that is heard, and returns whether more is left. The earlier ones have `keys`.
+  bool work_on(std::size_t number, std::size_t keys);
+  /// The same for the runs past a watch's limit that its reserve reaches into. The needed ones have `keys`.
+  bool work_on_reserve(std::size_t keys);
   /// Takes the keys out of `query_`.
   void cut();
   void cut_keys();
@@ -87,6 +91,8 @@ class SpanningRead {
   Query query_;
   std::size_t key_count_ = query_.keys.size();
   std::shared_ptr<const KeyRouter> router_;
+  std::optional<TrailStep> step_;
+  std::optional<std::size_t> watched_trail_;
   ChannelSet barred_;
   std::vector<Part> parts_;           ///< For a prefix, in key order.
   std::size_t needed_ = 0;            ///< The later runs of a prefix lie past its limit.

@@ -54,6 +54,7 @@ struct TerminalCore::Parts {
     }
     if (!read.query().pin) return std::nullopt;
     if (pin == nullptr) return abort_for(AbortCause::kOther, "the snapshot has been released");
+    pin->abort_if_passed_in(read.touched().channels());
     // If it lacked nothing else, more air for old versions would have finished it.
     if (pin->aborted && pin->aborted->abort_cause == AbortCause::kTooOld && read.lacks_only_history())
       return abort_for(AbortCause::kNoOldVersions,
@@ -181,7 +182,7 @@ struct TerminalCore::Parts {
     channels.advance(now);
     tend_pins(now);
     resetting_on_bad_data(now, [&] {
-      for (HeardChannel& channel : channels) channel.maintain(now);
+      channels.maintain(now);
       std::invoke(fit, channels, now);
     });
   }

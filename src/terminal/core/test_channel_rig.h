@@ -97,11 +97,13 @@ class ChannelRig {
 
   void commit(const std::vector<Command>& commands) {
     const KeyRouter router(schema_.channels);
+    const KeyRouter filled(schema_.channels, KeyRoute::kFilling);
     for (const Command& command : commands) note(command);
     for (const ChannelIndex channel : schema_.channels.all()) {
       Batch batch;
-      std::ranges::copy_if(commands, std::back_inserter(batch.commands),
-                           [&](const Command& command) { return router.channel_of(command.key) == channel; });
+      std::ranges::copy_if(commands, std::back_inserter(batch.commands), [&](const Command& command) {
+        return router.channel_of(command.key) == channel || filled.channel_of(command.key) == channel;
+      });
       commit_to(stores_[channel], broadcasters_[channel], batch, now, wall());
     }
     last_commit_ = now;
@@ -109,8 +111,26 @@ class ChannelRig {
 
   /// Gives a channel the keys under a prefix from the next version on. The old one keeps outdated copies.
   void move(const std::string& prefix, ChannelIndex channel) {
-    schema_.channels.routes.push_back({prefix, channel, ++schema_.version});
+    route({prefix, channel, schema_.version + 1});
+    copy(prefix);
+  }
+
+  /// The same as a split does it: for that long, both channels carry the keys.
+  void split(const std::string& prefix, ChannelIndex channel, Duration filling) {
+    route({prefix, channel, KeyRoute::kFilling});
+    copy(prefix);
+    run(filling);
+    schema_.channels.routes.pop_back();
+    route({prefix, channel, schema_.version + 1});
+  }
+
+  void route(const KeyRoute& added) {
+    schema_.channels.routes.push_back(added);
+    ++schema_.version;
     for (store::Store& store : stores_) store.extend_schema(schema_);
+  }
+
+  void copy(const std::string& prefix) {
     std::vector<Command> copies;
     for (const auto& [name, rows] : rows_) {
       const Row& row = rows.rbegin()->second;

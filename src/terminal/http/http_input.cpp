@@ -100,6 +100,8 @@ InputJson parse_within_limits(const std::string& body) {
 }
 
 /// A part that is a JSON object of strings.
+constexpr std::array kValueParts{"holdings", "aliases", "choices", "layout", "layouts"};
+
 std::map<std::string, std::string> texts_in(Form& form, const std::string& part) {
   if (form[part].empty()) return {};
   const nlohmann::json json = parse_within_limits(form[part]);
@@ -198,6 +200,12 @@ ValueCall value_call(HttpRequest request) {
   for (const auto& [name, text] : request.query) set_option(call, name, text);
   call.options.at = call.timing.at;
   Form body = parse_form(request.header("content-type"), std::move(request.body));
+  for (const auto& [part, text] : body) {
+    if (std::ranges::count(kValueParts, part) == 0 && !(part.empty() && body.size() == 1)) {
+      throw InputError(fmt::format("the form's parts are {}, not {}: options go in the URL",
+                                   fmt::join(kValueParts, ", "), in_quotes(part)));
+    }
+  }
   call.file.aliases = valuation::read_aliases(csv::whole_text(std::move(body["aliases"])));
   call.file.sheet = valuation::read_holdings(
       csv::whole_text(std::move(body[body.contains("") ? "" : "holdings"])), call.encoding);

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/http/form_data.h"
 #include "terminal/forms/json_forms.h"
 #include "terminal/runtime/test_feed.h"
 
@@ -34,6 +35,19 @@ TEST(Routes, LargeAnswersThatClientsHaveNotTakenShareOneBound) {
   EXPECT_EQ(ask("/v1/read", 1).status, 200);
   unsent.pop_back();
   EXPECT_EQ(ask("/v1/read", 10).status, 200);
+}
+
+TEST(Routes, AValuationRefusesAPartOfItsFormThatItWouldNotUse) {
+  TestFeed feed;
+  Terminal terminal(feed.file(), feed.options());
+  http::Routes routes(terminal, TestFeed::kFeed);
+  PatientCaller caller;
+  const auto value_with = [&](const std::string& part) {
+    const auto [type, body] = http::encode_form({{"holdings", numbered_key(1) + ",5\n"}, {part, "A,B"}});
+    return routes.handle({"POST", "/v1/value", {{"price", "bid"}}, {{"content-type", type}}, body}, caller);
+  };
+  EXPECT_EQ(value_with("aliases").status, 200);
+  for (const char* part : {"price", "alias", "at_ns", ""}) EXPECT_THROW(value_with(part), InputError) << part;
 }
 
 TEST(Routes, NobodysConfirmationChangesAnotherUsersTotal) {

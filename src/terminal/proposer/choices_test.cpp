@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "terminal/proposer/test_desk.h"
-#include "terminal/valuation/cells.h"
+#include "terminal/valuation/names.h"
 
 namespace kestrel::valuation {
 namespace {

@@ -41,11 +41,18 @@ struct Draft {
 bool is_listed(Draft& draft, std::size_t index);
 /// The row's own rule, or else its wording's, or null.
 const valuation::Rule* rule_of(const valuation::Layout& layout, const valuation::RowReading& use);
+/// Whether a row with this symbol was chosen to count as it stands, in any portfolio. Or else just such a
+/// row.
+bool was_counted(const valuation::Layout& layout, const std::string& symbol,
+                 const valuation::RowIdentity* like = nullptr);
 /// Also if one of its values leaves it out.
 bool is_line_of_cash(const valuation::Layout& layout, const valuation::RowReading& use);
 /// For the row's wording if it would mean the same in any portfolio, and otherwise for the row alone.
 void set_rule(Draft& draft, std::size_t index, const Guess& guess);
 void set_own_rule(Draft& draft, std::size_t index, const Guess& guess);
+/// Asks whether a holding is to stay as it is read, unless its owner has chosen so or a check has left it
+/// out.
+void reopen_row(Draft& draft, std::size_t index, const char* why);
 void forget_changed_rows(Draft& draft);
 /// Asks again wherever a saved choice may have been meant for another row.
 void reopen_choices(Draft& draft);
@@ -60,6 +67,11 @@ void draft_aliases(Draft& draft);
 void draft_lines(Draft& draft);
 void draft_values(Draft& draft);
 void draft_repeats(Draft& draft);
+/// An amount is negated whatever its sign. So this asks about one whose sign is unlike that of the others, or
+/// of those that were confirmed, since it may be a reversal.
+void doubt_signs(Draft& draft);
+/// Asks where the figures of a column that is not read no longer mean what they seem to elsewhere.
+void doubt_unread_columns(Draft& draft);
 /// Asks about a decimal mark or a rate that the checks found in doubt.
 void doubt_figures(Draft& draft);
 valuation::Proposal describe(Draft& draft);

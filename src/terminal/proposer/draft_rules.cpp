@@ -141,12 +141,18 @@ void doubt_holdings(Draft& draft) {
       continue;
     if (rule_of(draft.layout, use) != nullptr) continue;
     const auto known = draft.base.known.find(holding.symbol);
-    if (known != draft.base.known.end() &&
-        (is_blank(holding.name) || known->second.contains(folded(holding.name))))
+    const bool is_known = known != draft.base.known.end();
+    // A symbol alone does not show that a row is of the security that was confirmed.
+    if (is_known && (is_blank(holding.name) ? was_counted(draft.base, holding.symbol, &*use.identity)
+                                            : known->second.contains(folded(holding.name))))
       continue;
+    const Row& row = draft.sheet.rows[index];
     std::string why = use.is_aliased ? "" : doubt_of_identity(holding, use, draft.market);
-    if (why.empty() && !use.shows_multiplier)
-      why = doubt_of_multiplier(holding, draft.sheet.rows[index], use, draft.market);
+    if (why.empty() && !use.shows_multiplier) {
+      const bool is_key_settled =
+          is_known && is_blank(holding.name) && was_counted(draft.base, holding.symbol);
+      why = (is_key_settled ? doubt_of_class : doubt_of_multiplier)(holding, row, use, draft.market);
+    }
     if (const std::vector<std::string> words = words_of(holding.name);
         !words.empty() && kSellWords.are(words.back()))
       why = "its name may say that it is short or sold";
@@ -178,6 +184,21 @@ void doubt_other_days(Draft& draft, const std::vector<std::size_t>& rows) {
   if (!draft.reading->rows[rows.back()].is_ruled && draft.sheet.rows[rows.back()].cells != first &&
       std::ranges::all_of(rows, is_like_first))
     set_rule(draft, rows.back(), {{.open = true}, "is it a holding above, on another day?"});
+}
+
+/// So may those that have the same words and different current prices. A bare price may be that of a trade.
+void doubt_other_prices(Draft& draft, const std::vector<std::size_t>& rows) {
+  const RowReading& first = draft.reading->rows[rows.front()];
+  const Table& table = draft.table_of(first);
+  const std::optional<std::size_t> prices = table.find(Role::kPrice);
+  const bool are_current = !prices || folded(table.columns[*prices].header) != "price";
+  for (const std::size_t index : rows) {
+    const RowReading& use = draft.reading->rows[index];
+    if (!use.is_ruled && use.price && first.price && use.price != first.price &&
+        use.own_key().wording == first.own_key().wording &&
+        (use.quantity == first.quantity || (are_current && use.value)))
+      reopen_row(draft, index, "is it a holding above, on another day?");
+  }
 }
 
 /// Whether the column has the symbol's quantity on one of its rows, and so may run on as its balance, but
@@ -238,6 +259,7 @@ void doubt_repeats(Draft& draft) {
   for (const auto& [symbol, rows] : lots) {
     if (rows.size() > 1) doubt_other_names(draft, rows);
     doubt_other_days(draft, rows);
+    doubt_other_prices(draft, rows);
     if (rows.size() < 3) continue;
     Amount sum;
     for (const std::size_t index : rows) sum += draft.reading->rows[index].quantity.value();

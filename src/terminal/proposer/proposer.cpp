@@ -88,6 +88,8 @@ Proposal propose(FileReader& reader, const Layout& base, const Choices& choices)
   if (!draft.market.wanted().empty()) return {std::move(draft.layout)};
   draft_values(draft);
   draft_repeats(draft);
+  doubt_signs(draft);
+  doubt_unread_columns(draft);
   reconcile_rows(draft);
   draft.reread();
   doubt_figures(draft);

@@ -67,7 +67,8 @@ TEST(Confirming, AShortIsNeverTakenWithoutAChoice) {
   EXPECT_EQ(desk.value(text), "unconfirmed 200 USD");
   EXPECT_EQ(desk.confirm(text), "'Pos Dir:Short' is still open");
   EXPECT_EQ(desk.confirm(text, {{"Pos Dir:Short", "minus"}}), "200 USD");
-  EXPECT_EQ(desk.value("Symbol,Qty,Pos Dir / AAA,1,SHORT / BBB,-1,Short"), "-30 USD");
+  EXPECT_EQ(desk.value("Symbol,Qty,Pos Dir / AAA,1,SHORT / BBB,1,Short"), "-30 USD");
+  EXPECT_EQ(desk.value("Symbol,Qty,Pos Dir / AAA,1,SHORT / BBB,-1,Short"), "unconfirmed -30 USD");
 }
 
 TEST(Confirming, UnknownWordsAreNeverCountedWithoutAChoice) {
@@ -353,6 +354,25 @@ TEST(Checks, APriceThatFallsWhileItIsWatchedStaysInTheTotal) {
   const Portfolio portfolio = settle(file, proposer::propose, market);
   EXPECT_EQ(portfolio.basis, Basis::kStandard);
   EXPECT_EQ(portfolio.holdings.at(0).doubt, "");
+}
+
+TEST(Checks, ANameThatChangesWhileItIsWatchedIsCheckedAgain) {
+  const HoldingsFile file{
+      .sheet = read_holdings(csv::whole_text("Account Number,Investment Name,Symbol,Shares,Share Price,Total "
+                                             "Value\n1,META PLATFORMS,FB,10,190,1900\n")),
+      .layouts = layouts_with_shipped({})};
+  for (const char* first : {"Meta Platforms", ""}) {
+    Market market(true);
+    market.learn("FB", {.listed = true, .price = 190, .currency = "USD", .name = first});
+    while (settle(file, proposer::propose, market).basis == Basis::kUnconfirmed) {
+      ASSERT_FALSE(market.wanted().empty()) << first;
+      for (const std::string& key : market.wanted()) market.learn(key, {});
+    }
+    EXPECT_FALSE(market.learn("FB", {true, 190, "USD"}));
+    EXPECT_TRUE(
+        market.learn("FB", {.listed = true, .price = 190, .currency = "USD", .name = "ProShares ETF"}));
+    EXPECT_EQ(settle(file, proposer::propose, market).basis, Basis::kUnconfirmed);
+  }
 }
 
 TEST(Doubts, ABareCoinOptionOrBondAsksOnce) {

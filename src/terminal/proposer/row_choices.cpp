@@ -143,6 +143,17 @@ const Rule* rule_of(const Layout& layout, const RowReading& use) {
   return line == layout.lines.end() ? nullptr : &line->second;
 }
 
+bool was_counted(const Layout& layout, const std::string& symbol, const RowIdentity* like) {
+  for (auto saved = layout.rows.lower_bound({symbol});
+       saved != layout.rows.end() && saved->first.symbol == symbol; ++saved) {
+    const auto& [row, rule] = *saved;
+    if ((rule.effect == Effect::kCount || rule.effect == Effect::kMinus) &&
+        (like == nullptr || (row.wording == like->wording && row.quantity == like->quantity)))
+      return true;
+  }
+  return false;
+}
+
 bool is_line_of_cash(const Layout& layout, const RowReading& use) {
   const Rule* rule = rule_of(layout, use);
   return rule != nullptr && (rule->effect == Effect::kCash || rule->effect == Effect::kOwed);
@@ -171,6 +182,15 @@ void set_rule(Draft& draft, std::size_t index, const Guess& guess) {
   forget_own_rule(draft, use);
   draft.layout.lines[use.line_key] = guess.rule;
   if (!guess.why.empty()) draft.reasons[draft.line_id(index)] = guess.why;
+}
+
+void reopen_row(Draft& draft, std::size_t index, const char* why) {
+  const RowReading& use = draft.reading->rows[index];
+  if (use.is_exempt || !draft.reading->holdings[use.holding.value()].doubt.empty()) return;
+  const Rule* chosen = rule_of(draft.layout, use);
+  Rule rule = chosen != nullptr ? *chosen : Rule{use.effect};
+  rule.open = !draft.used.contains(draft.line_id(index));
+  set_own_rule(draft, index, {rule, why});
 }
 
 void forget_changed_rows(Draft& draft) {

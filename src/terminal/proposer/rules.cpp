@@ -7,6 +7,7 @@
 #include "base/record/text.h"
 #include "terminal/proposer/words.h"
 #include "terminal/valuation/cells.h"
+#include "terminal/valuation/names.h"
 
 namespace kestrel::proposer {
 namespace {
@@ -91,14 +92,31 @@ bool is_like_bonds_key(std::string_view key) {
          (key.size() == 12 && digits_in(key.substr(0, 2)) == 0) || key.find(' ') != std::string::npos;
 }
 
+std::optional<Amount> multiplier_of(const Holding& holding, Market& market) {
+  const Quote& quote = market.need(holding.key);
+  return quote.multiplier ? quote.multiplier : holding.multiplier;
+}
+
+/// A coupon and a year, or a whole date.
+bool has_bonds_terms(std::string_view name) {
+  return digits_in(name) > 2 && (name.find('%') != std::string::npos || std::ranges::count(name, '/') > 1);
+}
+
 bool may_be_bond(const Holding& holding, const Row& row, const RowReading& use, Market& market) {
   const auto is_price_in_percent = [&](const std::string& cell) {
     return cell.ends_with('%') && any_number_in(cell).value_or(Amount()).approximate() == use.price;
   };
   if (std::ranges::any_of(row.cells, is_price_in_percent)) return true;
   const double price = market.need(holding.key).price.value_or(0);
-  if (price <= 20 || price >= 160) return false;
   const double face = std::abs(use.quantity.value_or(Amount()).approximate());
+  // To ask for the feed's name is to wait for it, which a few shares are spared.
+  if (face >= kLeastFace &&
+      (has_bonds_terms(holding.name) ||
+       has_bonds_terms(face >= 1000 && digits_in(holding.key) > 0 ? market.name(holding.key) : "")))
+    return true;
+  // A bond in default or a convertible may have any price.
+  if (price <= 20 || price >= 160)
+    return is_like_bonds_key(holding.key) && face > 0 && std::fmod(face, 1000) == 0;
   const auto is_cost_in_percent = [&](const std::string& cell) {
     const double cost = any_number_in(cell).value_or(Amount()).approximate() / face;
     return cost > 0.6 && cost < 1.4 && cost != 1;
@@ -220,19 +238,26 @@ std::string doubt_of_identity(const Holding& holding, const RowReading& use, Mar
   if (is_blank(holding.name) || holding.name == holding.symbol) return {};
   const std::string_view name = market.name(holding.key);
   if (!name.empty() && !are_alike_names(holding.name, name)) return "the feed calls it " + in_quotes(name);
-  const bool warns = !use.is_borne_out && kWarningWords.in(holding.name) && !kWarningWords.in(name);
+  // A preferred share may cost what the common one does, but a bond seldom costs what a fund does.
+  const bool warns = kWarningWords.in(holding.name) && !kWarningWords.in(name) &&
+                     !(use.is_borne_out && kBondWords.in(holding.name));
   return warns ? "its name may be that of another security" : "";
 }
 
 std::string doubt_of_multiplier(const Holding& holding, const Row& row, const RowReading& use,
                                 Market& market) {
-  const Quote& quote = market.need(holding.key);
-  const std::optional<Amount>& multiplier = quote.multiplier ? quote.multiplier : holding.multiplier;
+  const std::optional<Amount> multiplier = multiplier_of(holding, market);
   const std::ptrdiff_t digits = digits_in(holding.key);
   if (!multiplier && digits > 4 && holding.key.size() > 8 && ends_like_option(holding.key))
     return "an option? The feed gives no multiplier";
   if (!multiplier && may_be_bond(holding, row, use, market))
     return "a bond, priced in percent? The feed gives no multiplier";
+  return doubt_of_class(holding, row, use, market);
+}
+
+std::string doubt_of_class(const Holding& holding, const Row& row, const RowReading& use, Market& market) {
+  const std::optional<Amount> multiplier = multiplier_of(holding, market);
+  const std::ptrdiff_t digits = digits_in(holding.key);
   // A multiplier of 1 under a ticker of letters may be that of the issuer's share.
   if (multiplier && (digits > 0 || multiplier->approximate() != 1 || use.is_borne_out)) return {};
   // A few units under a ticker of letters, at its price, are no face value.

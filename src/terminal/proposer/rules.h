@@ -49,6 +49,10 @@ std::string doubt_of_identity(const valuation::Holding& holding, const valuation
 std::string doubt_of_multiplier(const valuation::Holding& holding, const valuation::Row& row,
                                 const valuation::RowReading& use, valuation::Market& market);
 
+/// The part of that which rests on the row's own words, and not on what the feed's key is.
+std::string doubt_of_class(const valuation::Holding& holding, const valuation::Row& row,
+                           const valuation::RowReading& use, valuation::Market& market);
+
 /// The one that a line of cash or its header names. It may be "$", or empty.
 std::string currency_of_cash(const valuation::Row& row, const valuation::Table& table,
                              const valuation::RowReading& use);

@@ -169,6 +169,18 @@ TEST(WholeFiles, ThoseOfTheTrialsReachTheirTotalsAndTheNextDaysNeedNoStep) {
   }
 }
 
+TEST(WholeFiles, DownloadsThatNoShippedLayoutSettlesNeedOneStep) {
+  const std::vector<SampleFile> files = files_in({"ordinary.txt"});
+  for (const char* name : {"An options platform's position statement", "A fund's daily list",
+                           "An Australian bank that heads its symbols Code"}) {
+    const auto file = std::ranges::find(files, name, &SampleFile::name);
+    ASSERT_NE(file, files.end()) << name;
+    Desk desk = file->new_desk();
+    EXPECT_EQ(desk.value(file->text), "unconfirmed " + file->total) << name;
+    EXPECT_EQ(file->under_true_layout(desk), file->total) << name;
+  }
+}
+
 TEST(WholeFiles, DownloadsWithAShippedLayoutAreCompleteWithNoStep) {
   std::set<std::string> unused;
   for (const SavedLayout& shipped : layouts_with_shipped({})) unused.insert(shipped.name);

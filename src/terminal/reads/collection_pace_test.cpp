@@ -13,8 +13,10 @@ using namespace std::chrono_literals;
 /// When each record comes, in turns and in order, if every airing may be lost.
 std::vector<double> arrivals(std::size_t records, double loss, std::mt19937& random) {
   std::vector<double> turns(records);
-  for (double& turn : turns)
-    turn = std::uniform_real_distribution()(random) + std::geometric_distribution(1 - loss)(random);
+  for (double& turn : turns) {
+    turn = std::uniform_real_distribution()(random);
+    turn += std::geometric_distribution(1 - loss)(random);
+  }
   std::ranges::sort(turns);
   return turns;
 }

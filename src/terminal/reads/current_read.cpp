@@ -78,25 +78,43 @@ void CurrentRead::trim_reserve(LocalCache& cache, std::size_t size) {
   hold(cache, entries_, std::move(reserve));
 }
 
+void CurrentRead::come_after(std::size_t keys) {
+  if (keys == earlier_) return;
+  if (std::exchange(was_in_hand_, false)) removed_ = 0;
+  removed_ += earlier_ - std::min(earlier_, keys);
+  earlier_ = keys;
+  scanned_at_.reset();
+}
+
 void CurrentRead::rescan(LocalCache& cache) {
   TrackedKeys& keys = cache.tracked().keys();
   const Version version = cache.ring(kFirstSection).head();
   const bool same_keys = std::exchange(scanned_key_changes_, keys.key_changes()) == keys.key_changes();
-  if (scanned_at_ == version || (scanned_at_ && same_keys && !scan_needs().key)) return;
+  const bool may_reach_further =
+      scan_needs().key || (reserve_from_ && cache.pages().page_for(*reserve_from_));
+  if (scanned_at_ == version || (scanned_at_ && same_keys && !may_reach_further)) return;
   scanned_at_ = version;
 
   // The reserve stays at no less than twice what removals have taken since the read was last in hand.
-  const std::size_t limit = query().limit;
+  const auto own_part = [&](std::size_t count) { return count - std::min(count, earlier_); };
+  const std::size_t limit = own_part(query().limit);
   const auto removed = std::ranges::count(entries_, TrackedKey::State::kAbsent,
                                           [](const Entry* entry) { return entry->second.state; });
   removed_ = (std::exchange(was_in_hand_, false) ? 0 : removed_) + static_cast<std::size_t>(removed);
-  reserve_wanted_ = std::clamp(2 * removed_, reserve_wanted_, std::max(limit, kSlotsPerPage));
+  reserve_wanted_ = std::clamp(2 * removed_, reserve_wanted_, std::max(query().limit, kSlotsPerPage));
 
-  const std::size_t held = limit + std::min(reserve_size(cache), most_reserve_);
+  const std::size_t held = own_part(query().limit + std::min(reserve_size(cache), most_reserve_));
+  // The next run may need a reserve though this one does not.
+  const bool counts_on = query().watch && !query().end.empty();
+  const std::size_t counted = std::max(held, counts_on ? own_part(query().limit + kSlotsPerPage) : 0);
   KeyRange range = range_of(query());
-  KeyScan scan = cache.scan(range, held + 1, version);
+  KeyScan scan = cache.scan(range, counted + 1, version);
   more_ = scan.keys.size() > limit;
-  set_scan_needs({std::move(scan.pages), more_ ? std::nullopt : scan.resume});
+  const bool falls_short = query().watch && scan.keys.size() <= counted;
+  past_.reset();
+  if (falls_short && !scan.resume) past_ = scan.keys.size() - std::min(scan.keys.size(), limit);
+  reserve_from_ = falls_short ? scan.resume : std::nullopt;
+  set_scan_needs({std::move(scan.pages), more_ || earlier_ > query().limit ? std::nullopt : scan.resume});
   // A cache that is short of room is the likeliest to lack the pages of keys.
   if (scan_needs().key) return trim_reserve(cache, held - limit);
   if (scan.keys.size() > held) {
@@ -209,10 +227,8 @@ std::vector<std::optional<RecordId>> CurrentRead::ids() const {
 }
 
 std::size_t CurrentRead::record_bytes() const {
-  std::size_t bytes = Read::record_bytes();
-  for (const Entry* entry : entries_)
-    bytes +=
-        entry->first.size() + (entry->second.item != nullptr ? entry->second.item->values.memory_bytes() : 0);
+  std::size_t bytes = reserve_.size() * TrackedKeys::kRecordBytes;
+  for (const Entry* entry : entries_) bytes += TrackedKeys::bytes_of(*entry);
   return bytes;
 }
 

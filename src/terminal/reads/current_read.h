@@ -10,11 +10,12 @@ class CurrentRead final : public Read {
   using Read::Read;
 
   bool work(LocalCache& cache) override;
+  void come_after(std::size_t keys) override;
   void detach(LocalCache* cache) override;
   [[nodiscard]] bool in_hand(LocalCache& cache) override;
   [[nodiscard]] std::optional<KeyCount> key_count() const override {
     if (!has_fields() || scan_needs().key) return std::nullopt;
-    return KeyCount{entries_.size(), more_};
+    return KeyCount{entries_.size(), more_, past_};
   }
   [[nodiscard]] Shortfall shortfall() const override;
   void write_records(const Layout& layout, AnswerRoom& room, CoreAnswer& answer) const override;
@@ -57,6 +58,9 @@ class CurrentRead final : public Read {
   std::optional<Version> scanned_at_;
   std::uint64_t scanned_key_changes_ = 0;
   bool more_ = false;
+  std::size_t earlier_ = 0;  ///< The keys of the earlier runs.
+  std::optional<std::size_t> past_;
+  std::optional<std::string> reserve_from_;  ///< The key whose page the reserve lacked.
 };
 
 }  // namespace kestrel::core

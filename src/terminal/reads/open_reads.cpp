@@ -63,11 +63,9 @@ void OpenReads::check_size(Query& query) const {
     throw InputError(fmt::format("a read may name at most {} fields", kMostFieldsNamed));
 }
 
-ReadId OpenReads::add(Query query) {
+ReadId OpenReads::add(Query query, std::optional<TrailStep> step) {
   check_size(query);
-  Open open;
-  if (query.watch && !query.pin) trails_.add_watch(query);
-  if (query.pin) open.step = trails_.begin(query);
+  Open open{.step = step};
   if (open.step && trails_.is_standing(*open.step)) open.trail = TrailWork::kDue;
   if (open.trail == TrailWork::kDue || is_worth_tracking(query)) {
     open.read = std::make_unique<CurrentRead>(std::move(query));
@@ -130,15 +128,13 @@ void OpenReads::recount_or_refuse(Open& open, LocalCache& cache) {
 void OpenReads::close(ReadId id, LocalCache* cache) {
   auto node = reads_.extract(id);
   if (!node) return;
-  Open& open = node.mapped();
-  if (open.read->query().watch && !open.read->query().pin) trails_.remove_watch(open.read->query());
-  if (open.step) trails_.end(*open.step, cache != nullptr && open.read->in_hand(*cache));
-  let_go(open, cache);
+  let_go(node.mapped(), cache);
   if (cache != nullptr) trails_.fit(room_for_trails(*cache), *cache);
 }
 
 std::size_t OpenReads::watched_bytes(LocalCache& cache) const {
-  const std::size_t spare = (cache.tracked().keys().released() + trails_.keys()) * cache.bytes_per_key();
+  const std::size_t spare =
+      (cache.tracked().keys().released() + trails_.keys() + arriving_.size()) * cache.bytes_per_key();
   const std::size_t tracked = cache.tracked_bytes(unwatched_keys_);
   return tracked - std::min(tracked, spare) + memory_bytes();
 }
@@ -313,6 +309,7 @@ bool OpenReads::halve_reserves(LocalCache& cache) {
   }
   if (halved) note_cut();
   cache.tracked().keys().shed(0);
+  excess(cache);
   return halved;
 }
 
@@ -339,7 +336,7 @@ std::size_t OpenReads::asked_bytes() const {
 
 ReadsMemory OpenReads::excess(LocalCache& cache, std::size_t more) {
   // A read's records are its caller's for a moment. A watch's stay, and take the place of pages.
-  ReadsMemory own{cache.tracked().memory_bytes(), cache.tracked_bytes(unwatched_keys_) + watch_bytes_};
+  ReadsMemory own{cache.read_bytes(), cache.tracked_bytes(unwatched_keys_) + watch_bytes_};
   for (const auto& [id, open] : reads_) own.all += open.read->memory_bytes();
   terminal_memory_.all += own.all - own_memory_.all;
   terminal_memory_.watches += own.watches - own_memory_.watches;
@@ -354,7 +351,7 @@ bool OpenReads::has_room_for(const Query& query, LocalCache& cache) {
     for (const std::string& key : query.keys)
       bytes += cache.tracked().keys().find(key) == nullptr ? TrackedKeys::kRecordBytes + key.size() : 0;
     if (bytes == 0 || excess(cache, bytes).all == 0) return true;
-  } while (free_spare(cache));
+  } while (shared_.free_spare());
   return false;
 }
 
@@ -371,7 +368,7 @@ void OpenReads::refuse_excess(LocalCache& cache, Instant now) {
   for (bool refused = true; refused;) {
     const ReadsMemory over = own_excess();
     if (over.all + over.watches == 0) return;
-    if (free_spare(cache)) continue;
+    if (shared_.free_spare()) continue;
     const std::size_t elsewhere = std::min(terminal_memory_.watches - own_memory_.watches, most_bytes_);
     refused = refuse_some(cache, true, over.watches, most_bytes_ - elsewhere) ||
               refuse_some(cache, false, over.all, 0) || refuse_some(cache, true, over.all, 0);
@@ -383,7 +380,7 @@ bool OpenReads::make_room(LocalCache& cache, std::size_t excess) {
   const std::size_t watched = watched_bytes(cache);
   const std::size_t safe = cache.capacity() / kSafeWatchesDivisor;
   if (watched <= safe || cache.policy().models_pass_limit()) return false;
-  if (free_spare(cache)) return true;
+  if (shared_.free_spare()) return true;
   // The count is a mean over all records, so it may blame watches for the large records of other reads.
   const std::size_t allowed = unwatched_keys_ > 0 ? watched - std::min(watched, excess) : 0;
   return refuse_some(cache, true, excess, std::max(safe, allowed));
@@ -396,8 +393,8 @@ bool OpenReads::give_way(LocalCache& cache, std::size_t overflow) {
     narrow_keys(cache);
     return cache.tracked().memory_bytes() < before;
   };
-  return trails_.give_up_step(Trails::Use::kStanding, cache) || free_unasked() || halve_reserves(cache) ||
-         cache.policy().cut_least_rings(overflow) || cache.evict_protected_page() ||
+  return free_arriving(cache) || trails_.give_up_step(Trails::Use::kStanding, cache) || free_unasked() ||
+         halve_reserves(cache) || cache.policy().cut_least_rings(overflow) || cache.evict_protected_page() ||
          trails_.give_up_step(Trails::Use::kRetry, cache) || give_up_followed_page(cache);
 }
 
@@ -430,13 +427,22 @@ bool OpenReads::give_up_followed_page(LocalCache& cache) {
          cache.followed().drop_newest({});
 }
 
+bool OpenReads::free_arriving(LocalCache& cache) {
+  if (arriving_.size() == 0) return false;
+  expect({}, cache);
+  cache.tracked().keys().shed(0);
+  excess(cache);
+  return true;
+}
+
 bool OpenReads::free_spare(LocalCache& cache) {
   const std::size_t before = cache.tracked().memory_bytes();
   trails_.clear(&cache);
   cache.tracked().items().forget_earlier();
   cache.tracked().keys().shed(0);
   narrow_keys(cache);
-  return cache.tracked().memory_bytes() < before || halve_reserves(cache);
+  excess(cache);
+  return cache.tracked().memory_bytes() < before;
 }
 
 void OpenReads::work_on_pinned_reads(LocalCache& cache, Instant now) {
@@ -457,7 +463,7 @@ void OpenReads::maintain(LocalCache& cache, const wire::BeaconFrame& beacon, Ins
   name_snapshots(cache);
   cache.tracked().items().forget_unpinned();
   cache.tracked().catch_up();
-  trails_.maintain(cache, pins_, now, beacon.cycle);
+  trails_.maintain(cache);
   if (std::exchange(trail_scans_, trails_.scan_needs()) != trail_scans_) protect_scans(cache);
   if (now - reserves_weighed_ >= kSweepInterval) {
     reserves_weighed_ = now;
@@ -496,6 +502,7 @@ void OpenReads::forget_cache() {
   for (auto& [id, open] : reads_) let_go(open, nullptr);
   trails_.clear(nullptr);
   trail_scans_.clear();
+  arriving_ = {};
   terminal_memory_.all -= std::exchange(own_memory_.all, 0);
   terminal_memory_.watches -= std::exchange(own_memory_.watches, 0);
 }

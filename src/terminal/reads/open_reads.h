@@ -1,6 +1,7 @@
 // One channel's parts of a terminal's open reads, kept in step with its cache.
 #pragma once
 
+#include "terminal/reads/arriving_keys.h"
 #include "terminal/reads/pinned_read.h"
 #include "terminal/reads/recent_reads.h"
 #include "terminal/reads/trails.h"
@@ -17,17 +18,25 @@ struct ReadsMemory {
   std::size_t watches = 0;
 };
 
+/// What the reads of all a terminal's channels have in common.
+struct SharedByReads {
+  /// Lets go of some of what no read has asked for, in any channel. Returns whether there was any.
+  std::function<bool()> free_spare;
+  Pins pins;
+  TrailUses trails;
+  ReadsMemory memory;
+};
+
 class OpenReads {
  public:
   /// Watches may have the cache track `most_bytes` of records, and all reads together twice that.
-  /// `pins` and `memory` are the whole terminal's, and must outlive it.
-  OpenReads(std::size_t most_bytes, Pins& pins, ReadsMemory& memory)
-      : most_bytes_(most_bytes), terminal_memory_(memory), pins_(pins) {}
+  /// `shared` must outlive it.
+  OpenReads(std::size_t most_bytes, SharedByReads& shared) : most_bytes_(most_bytes), shared_(shared) {}
 
   /// Shrinks a piece's limit to suit the cache. Throws InputError if the query could not fit.
   void check_size(Query& query) const;
   /// Does that too.
-  ReadId add(Query query);
+  ReadId add(Query query, std::optional<TrailStep> step);
   /// The cache is null while there is none.
   void close(ReadId id, LocalCache* cache);
   /// Throws InputError if it is not open. The reference is good until the next call for that read.
@@ -48,6 +57,21 @@ class OpenReads {
   /// For a terminal that still has `overflow` bytes too many. Lets go of a little of what reads have
   /// gathered, so that they wait for it again. Returns false only once nothing is left but small watches.
   bool give_way(LocalCache& cache, std::size_t overflow);
+
+  /// Tracks these keys of other channels, which a split is moving into this one, and no others.
+  void expect(std::span<const TrackedKeys::Entry* const> moving, LocalCache& cache) {
+    arriving_.hold(moving, cache.tracked());
+  }
+  /// Lets go of those. Returns whether there were any.
+  bool free_arriving(LocalCache& cache);
+  /// Lets go of the rest that no read has asked for. Returns whether there was any.
+  bool free_spare(LocalCache& cache);
+  /// No read is refused for keys that any holds past its limit. Returns whether there were some.
+  bool halve_reserves(LocalCache& cache);
+  /// What watches and trails take of the cache.
+  [[nodiscard]] std::size_t lasting_bytes(LocalCache& cache) const {
+    return watched_bytes(cache) + trails_.keys() * cache.bytes_per_key();
+  }
 
   /// The most that one answer's values may take.
   [[nodiscard]] std::size_t answer_bytes() const;
@@ -76,7 +100,7 @@ class OpenReads {
     PinnedRead* pinned = nullptr;        ///< The same, once its pin has a version that it has to go back to.
     /// What it was before that, which keeps its records in hand until the pinned read has taken them.
     std::unique_ptr<Read> before;
-    std::optional<Trails::Step> step;
+    std::optional<TrailStep> step;
     TrailWork trail = TrailWork::kNone;
     bool begun = false;
     bool admitted = false;  ///< There was room to track its keys.
@@ -110,15 +134,11 @@ class OpenReads {
   /// `allowed`. Returns whether it refused any.
   bool refuse_some(LocalCache& cache, bool watch, std::size_t excess, std::size_t allowed);
   void refuse_as_too_large(Open& open, LocalCache& cache);
-  /// No read is refused for keys that any holds past its limit. Returns whether there were some.
-  bool halve_reserves(LocalCache& cache);
   void note_cut();
   /// Gives reserves back once the reads that crowded them out have ended, or else after a while.
   void regain_reserves(LocalCache& cache);
   /// What all reads hold, without their reserves.
   [[nodiscard]] std::size_t asked_bytes() const;
-  /// Lets go of what no read has asked for, and last of reserves. Returns whether there was any.
-  bool free_spare(LocalCache& cache);
   /// Stops following a page of keys, or refuses a watch if watches have too many. Returns whether it did.
   bool give_up_followed_page(LocalCache& cache);
   void refuse_as_crowded(Open& open, LocalCache& cache);
@@ -133,7 +153,8 @@ class OpenReads {
   void refuse_excess(LocalCache& cache, Instant now);
 
   std::size_t most_bytes_;
-  ReadsMemory& terminal_memory_;
+  SharedByReads& shared_;
+  ReadsMemory& terminal_memory_ = shared_.memory;
   ReadsMemory own_memory_;  ///< Its part of that.
   std::map<ReadId, Open> reads_;
   ReadId last_id_ = 0;
@@ -147,9 +168,10 @@ class OpenReads {
   Instant swept_;
   Instant narrowed_;
   Instant next_weighing_;
-  Pins& pins_;
+  Pins& pins_ = shared_.pins;
   RecentReads recent_;
-  Trails trails_;
+  Trails trails_{shared_.trails};
+  ArrivingKeys arriving_;
   std::vector<ScanNeeds> trail_scans_;  ///< As the cache was last told.
   std::uint64_t completions_ = 0;
 };

@@ -48,8 +48,13 @@ Commit with_all_silent(const Commit& aired, const ReportRing& ring, const wire::
 
 }  // namespace
 
+void Pin::abort_if_passed_in(ChannelSet channels) {
+  if (!version && !aborted && !bounds.passed_in.empty() && bounds.passed_in.covers(channels))
+    aborted = missed();
+}
+
 PinId Pins::add(PinStart start, const ReportRing* ring, Version floor, const wire::SilentListReader& silent) {
-  Pin& pin = pins_[++last_id_] = {start};
+  Pin& pin = pins_[++last_id_] = {.start = start, .bounds = {latest_version_}};
   if (!start.time) return last_id_;
   const bool passed = *start.time <= latest_;
   const std::optional<Commit> named = ring != nullptr ? version_at(*ring, *start.time) : std::nullopt;
@@ -67,25 +72,39 @@ Pin* Pins::find(PinId id) {
   return found == pins_.end() ? nullptr : &found->second;
 }
 
+void Pins::forget_time() {
+  latest_ = {};
+  latest_version_ = 0;
+  for (auto& [id, pin] : pins_) pin.bounds.before = 0;
+}
+
+void Pins::abort_passed_in(ChannelSet channels) {
+  for (auto& [id, pin] : pins_) pin.abort_if_passed_in(channels);
+}
+
 void Pins::begin_lineage() {
+  abort_passed_in({});
   first_ = std::numeric_limits<Version>::max();
   abort_if([](const Commit&) { return true; }, AbortCause::kNewLineage, "the feed has started a new lineage");
 }
 
-void Pins::committed(const Commit& commit, bool after_skip) {
-  if (commit.version <= latest_version_) return;
-  // Another channel may have had the version that this one lacks.
-  const Version before = std::exchange(latest_version_, commit.version);
-  after_skip = after_skip && (before == 0 || commit.version != before + 1);
-  latest_ = commit.reading();
-  first_ = std::min(first_, commit.version);
+void Pins::committed(const Commit& commit, ChannelIndex channel) {
+  if (commit.version > latest_version_) {
+    latest_version_ = commit.version;
+    latest_ = commit.reading();
+    first_ = std::min(first_, commit.version);
+  }
   for (auto& [id, pin] : pins_) {
-    if (pin.version || pin.aborted || !pin.start.time || !has_reached(commit, *pin.start.time)) continue;
-    // A later version would give this terminal other numbers than the rest, which defeats naming a time.
-    if (after_skip && commit.time != *pin.start.time) {
-      pin.aborted = missed();
-    } else {
+    auto& [before, by, passed_in] = pin.bounds;
+    if (pin.version || pin.aborted || !pin.start.time || commit.version <= before) continue;
+    if (commit.version < by && !has_reached(commit, *pin.start.time)) {
+      before = commit.version;
+    } else if ((before != 0 && commit.version == before + 1) || commit.time == *pin.start.time) {
       pin.version = commit;
+    } else {
+      // A later version would give this terminal other numbers than the rest, which defeats naming a time.
+      by = std::min(by, commit.version);
+      passed_in.add(channel);
     }
   }
 }

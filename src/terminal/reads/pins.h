@@ -5,6 +5,7 @@
 
 #include "base/record/commit.h"
 #include "format/wire/silent_list.h"
+#include "terminal/cache/page_table.h"
 #include "terminal/cache/report_ring.h"
 #include "terminal/types/terminal_types.h"
 
@@ -14,7 +15,17 @@ inline Pending abort_for(AbortCause cause, std::string reason) {
   return {.condition = Condition::kAborted, .reason = std::move(reason), .abort_cause = cause};
 }
 
+/// What the channels have shown of the version that a time names, which lies between these two.
+struct TimeBounds {
+  Version before = 0;    ///< The last that is known to be earlier than the time, or zero.
+  Version by = kNever;   ///< The first that is known to have reached it.
+  ChannelSet passed_in;  ///< The channels that have skipped past it.
+};
+
 struct Pin {
+  /// Aborts it if only other channels than these could still tell which version its time names.
+  void abort_if_passed_in(ChannelSet channels);
+
   PinStart start;
   std::optional<Commit> version;  ///< Its heading, once it has one.
   std::optional<Pending> aborted;
@@ -22,6 +33,7 @@ struct Pin {
   std::optional<std::pair<Lineage, std::uint32_t>> refused_under;
   /// It took its version early, and no answer has shown that version, so it may yet take another.
   bool is_tentative = false;
+  TimeBounds bounds;
 };
 
 class Pins {
@@ -34,18 +46,17 @@ class Pins {
   [[nodiscard]] Pin* find(PinId id);
   [[nodiscard]] bool has(PinId id) const { return pins_.contains(id); }
 
-  /// Call with each commit that a channel applies. `after_skip` says that it lacks the one before.
-  void committed(const Commit& commit, bool after_skip);
+  /// Call with each commit that a channel applies.
+  void committed(const Commit& commit, ChannelIndex channel);
   /// Call when the caches are dropped, since the commits so far then say nothing of the next ones' times.
-  void forget_time() {
-    latest_ = {};
-    latest_version_ = 0;
-  }
+  void forget_time();
   /// Call when the lineage changes. It aborts every pin that has a version. The rings may stay, but their
   /// versions so far can no longer be pinned.
   void begin_lineage();
   /// Aborts the pins that have a version, and for which `test` holds.
   void abort_if(const std::function<bool(const Commit&)>& test, AbortCause cause, const char* reason);
+  /// Aborts those whose time all of these channels have skipped.
+  void abort_passed_in(ChannelSet channels);
   /// Aborts those whose version may have a field for which one of their reads was refused.
   void abort_outdated_refusals(Lineage lineage);
 

@@ -13,10 +13,10 @@ TEST(Pins, OneThatNamesAPastTimeNeverTakesTheNextVersionWhenTheRingIsEmpty) {
   ReportRing ring(kFirstSection, stream, schema, one_by_one);
   ring.skip_to(7);
   Pins pins;
-  pins.committed({.version = 7, .time = FeedTime(10s)}, false);
+  pins.committed({.version = 7, .time = FeedTime(10s)}, kRestChannel);
   const PinId past = pins.add({FeedTime(9s)}, &ring, 0);
   const PinId future = pins.add({FeedTime(10'500ms)}, &ring, 0);
-  pins.committed({.version = 8, .time = FeedTime(11s)}, false);
+  pins.committed({.version = 8, .time = FeedTime(11s)}, kRestChannel);
   EXPECT_FALSE(pins.find(past)->version);
   EXPECT_EQ(pins.find(past)->aborted.value().abort_cause, AbortCause::kTimeMissed);
   EXPECT_EQ(pins.find(future)->version.value().version, 8);
@@ -27,9 +27,9 @@ TEST(Pins, OneAheadWaitsForItsTimeOnceAFastClockHasBeenSetBack) {
   const FeedTime stalled(1h);
   const auto commit_at = [&](Version version, Duration reading) {
     const FeedTime stamp = stalled + Duration(version);
-    pins.committed({.version = version, .time = stamp, .lead = stamp - FeedTime(reading)}, false);
+    pins.committed({.version = version, .time = stamp, .lead = stamp - FeedTime(reading)}, kRestChannel);
   };
-  pins.committed({.version = 1, .time = stalled}, false);
+  pins.committed({.version = 1, .time = stalled}, kRestChannel);
   commit_at(2, 10s);
   const PinId by_clock = pins.add({FeedTime(12s)}, nullptr, 0);
   const PinId by_stamp = pins.add({stalled + Duration(3)}, nullptr, 0);

@@ -32,6 +32,8 @@ struct ScanNeeds {
 struct KeyCount {
   std::size_t keys = 0;
   bool more = false;
+  /// For a watch: how many more its range has, if a reserve would reach past the end of that.
+  std::optional<std::size_t> past;
 };
 
 class Read {
@@ -54,6 +56,9 @@ class Read {
 
   /// Does a few milliseconds of what can be done now, and returns whether more is left.
   virtual bool work(LocalCache& cache) = 0;
+  /// For a run of a prefix: the earlier runs have so many keys, which count towards its limit and its
+  /// reserve.
+  virtual void come_after(std::size_t /*keys*/) {}
   /// Lets go of all that it holds in the cache. That is null if it is being replaced.
   virtual void detach(LocalCache* cache) = 0;
   /// Has the next work() let go of some records that it holds only in case. Returns whether there are any.

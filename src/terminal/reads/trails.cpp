@@ -22,34 +22,14 @@ std::size_t keys_of(const Query& query) { return (query.prefix ? query.limit : q
 
 }  // namespace
 
-/// The order of the keys does not matter.
-std::size_t Trails::name_of(const Query& query) {
-  std::size_t name = std::hash<std::optional<std::string>>()(query.prefix);
-  for (const std::string& key : query.keys) name += std::hash<std::string>()(key);
-  return name;
-}
-
-std::optional<Trails::Step> Trails::begin(const Query& query) {
-  const auto [next, is_first] = next_steps_.try_emplace(query.pin.value());
-  if (is_first) {
-    next->second.trail = name_of(query);
-    const auto trail = trails_.find(next->second.trail);
-    if (trail != trails_.end() && trail->second.unfinished > 0) {
-      --trail->second.unfinished;
-      trail->second.retried = true;
-    }
-  }
-  const Step step{next->second.trail, next->second.number++};
-  return query.piece ? std::nullopt : std::optional(step);
-}
-
-bool Trails::is_standing(Step step) const {
+bool Trails::is_standing(TrailStep step) const {
+  const TrailUses::Use use = uses_.of(step.trail);
   const auto trail = trails_.find(step.trail);
-  return trail != trails_.end() &&
-         (trail->second.watches > 0 || trail->second.retried || trail->second.steps.contains(step.number));
+  return use.watches > 0 || use.retried ||
+         (trail != trails_.end() && trail->second.steps.contains(step.number));
 }
 
-Trails::Steps::iterator Trails::replaced_by(const Query& query, std::size_t number, Steps& steps) {
+Trails::Steps::iterator Trails::replaced_by(const Query& query, TrailStep::Number number, Steps& steps) {
   const auto [first, end] = steps.equal_range(number);
   auto kept = std::find_if(first, end, [&](const auto& step) { return step.second.read->query() == query; });
   if (kept == end)
@@ -60,9 +40,10 @@ Trails::Steps::iterator Trails::replaced_by(const Query& query, std::size_t numb
   return std::ranges::min_element(first, end, {}, [](const auto& step) { return step.second.asked; });
 }
 
-bool Trails::keep(Step step, const Query& query, Room room, LocalCache& cache) {
+bool Trails::keep(TrailStep step, const Query& query, Room room, LocalCache& cache) {
   Trail& trail = trails_[step.trail];
-  if (trail.began == 0) trail.began = ++asked_;
+  if (trail.began == 0) trail = {.name = step.trail, .began = ++asked_};
+  uses_.kept(step);
   Query unpinned = query;
   unpinned.pin.reset();
   auto kept = replaced_by(unpinned, step.number, trail.steps);
@@ -73,12 +54,12 @@ bool Trails::keep(Step step, const Query& query, Room room, LocalCache& cache) {
   }
 
   std::size_t keys = keys_of(query);
-  for (const auto& [name, other] : trails_) keys += other.rank() <= trail.rank() ? other.keys : 0;
+  for (const auto& [name, other] : trails_) keys += rank(other) <= rank(trail) ? other.keys : 0;
   // With no room for another branch, it takes the place of the oldest.
-  if (kept == trail.steps.end() && keys > trail.most_keys(room) && trail.steps.contains(step.number))
+  if (kept == trail.steps.end() && keys > most_keys(trail, room) && trail.steps.contains(step.number))
     kept = trail.steps.lower_bound(step.number);
   if (kept != trail.steps.end()) keys -= keys_of(kept->second.read->query());
-  if (keys > trail.most_keys(room)) return false;
+  if (keys > most_keys(trail, room)) return false;
   // The records that the two share stay in hand.
   Kept before = kept != trail.steps.end() ? std::move(trail.steps.extract(kept).mapped()) : Kept();
   const bool is_like = before.read && is_much_like(unpinned, before.read->query());
@@ -93,8 +74,8 @@ bool Trails::keep(Step step, const Query& query, Room room, LocalCache& cache) {
 }
 
 bool Trails::is_gathering(PinId pin, LocalCache& cache) {
-  const auto next = next_steps_.find(pin);
-  const auto trail = next != next_steps_.end() ? trails_.find(next->second.trail) : trails_.end();
+  const std::optional<std::size_t> name = uses_.trail_of(pin);
+  const auto trail = name ? trails_.find(*name) : trails_.end();
   if (trail == trails_.end()) return false;
   bool gathering = false;
   for (auto& [number, kept] : trail->second.steps) {
@@ -102,11 +83,6 @@ bool Trails::is_gathering(PinId pin, LocalCache& cache) {
     gathering |= kept.repeated && !kept.gathered;
   }
   return gathering;
-}
-
-void Trails::end(Step step, bool answered) {
-  if (const auto trail = trails_.find(step.trail); trail != trails_.end() && !answered)
-    ++trail->second.unfinished;
 }
 
 void Trails::let_go(Trail& trail, std::unique_ptr<CurrentRead> step, LocalCache* cache) {
@@ -119,20 +95,14 @@ void Trails::let_go(Trail& trail, LocalCache* cache) {
   for (auto& [number, step] : std::exchange(trail.steps, {})) let_go(trail, std::move(step.read), cache);
 }
 
-void Trails::maintain(LocalCache& cache, const Pins& pins, Instant now, Duration patience) {
-  std::erase_if(next_steps_, [&](const auto& next) { return !pins.has(next.first); });
-  for (const auto& [pin, next] : next_steps_) {
-    if (const auto trail = trails_.find(next.trail); trail != trails_.end()) trail->second.last_used = now;
-  }
+void Trails::maintain(LocalCache& cache) {
   for (auto at = trails_.begin(); at != trails_.end();) {
     Trail& trail = at->second;
-    const bool in_use = now - trail.last_used <= (trail.unfinished > 0 ? patience : Duration());
-    if (!in_use) std::tie(trail.retried, trail.unfinished) = std::pair(false, 0);
-    const bool stays = in_use || trail.watches > 0;
+    const bool stays = uses_.has(trail.name);
     if (!stays) let_go(trail, &cache);
     // Redoing a scan is dear, so that waits until a try has failed.
     for (auto& [number, step] : trail.steps) {
-      if (!step.read->query().prefix || trail.retried) step.read->work(cache);
+      if (!step.read->query().prefix || is_retried(trail)) step.read->work(cache);
     }
     at = stays ? std::next(at) : trails_.erase(at);
   }
@@ -144,9 +114,9 @@ void Trails::fit(Room room, LocalCache& cache) {
   for (auto& [name, trail] : trails_) {
     if (trail.keys > 0) ranked.push_back(&trail);
   }
-  std::ranges::sort(ranked, {}, &Trail::rank);
+  std::ranges::sort(ranked, {}, [this](const Trail* trail) { return rank(*trail); });
   for (std::size_t keys = 0; Trail * trail : ranked) {
-    if (keys + trail->keys > trail->most_keys(room)) let_go(*trail, &cache);
+    if (keys + trail->keys > most_keys(*trail, room)) let_go(*trail, &cache);
     keys += trail->keys;
   }
 }
@@ -154,8 +124,8 @@ void Trails::fit(Room room, LocalCache& cache) {
 bool Trails::give_up_step(Use use, LocalCache& cache) {
   Trail* last = nullptr;
   for (auto& [name, trail] : trails_) {
-    if (trail.steps.empty() || trail.retried != (use == Use::kRetry)) continue;
-    if (last == nullptr || trail.rank() > last->rank()) last = &trail;
+    if (trail.steps.empty() || is_retried(trail) != (use == Use::kRetry)) continue;
+    if (last == nullptr || rank(trail) > rank(*last)) last = &trail;
   }
   if (last == nullptr) return false;
   const auto oldest =
@@ -171,7 +141,7 @@ void Trails::clear(LocalCache* cache) {
 std::vector<ScanNeeds> Trails::scan_needs() const {
   std::vector<ScanNeeds> needs;
   for (const auto& [name, trail] : trails_) {
-    if (!trail.retried) continue;
+    if (!is_retried(trail)) continue;
     for (const auto& [number, step] : trail.steps) {
       if (step.read->query().prefix) needs.push_back(step.read->scan_needs());
     }

@@ -7,17 +7,13 @@
 #pragma once
 
 #include "terminal/reads/current_read.h"
-#include "terminal/reads/pins.h"
+#include "terminal/reads/trail_uses.h"
 
 namespace kestrel::core {
 
+/// One channel's parts of the trails.
 class Trails {
  public:
-  /// One of a trail's reads.
-  struct Step {
-    std::size_t trail = 0;
-    std::size_t number = 0;
-  };
   /// How many keys all trails together may track.
   struct Room {
     std::size_t usual = 0;
@@ -26,26 +22,20 @@ class Trails {
 
   enum class Use : std::uint8_t { kStanding, kRetry };
 
-  /// Call for each watch, as it opens and as it closes.
-  void add_watch(const Query& query) { ++trails_[name_of(query)].watches; }
-  void remove_watch(const Query& query) { --trails_[name_of(query)].watches; }
+  /// `uses` must outlive it.
+  explicit Trails(TrailUses& uses) : uses_(uses) {}
 
-  /// Call as a pinned read opens. Gives nothing for one that no trail would keep.
-  std::optional<Step> begin(const Query& query);
   /// Whether the step is likely to be read again, even if it has all that it needs now.
-  [[nodiscard]] bool is_standing(Step step) const;
+  [[nodiscard]] bool is_standing(TrailStep step) const;
   /// Has a step track a query's records from now on, if there is room. Does a little of that work, and
   /// returns whether more is left.
-  bool keep(Step step, const Query& query, Room room, LocalCache& cache);
+  bool keep(TrailStep step, const Query& query, Room room, LocalCache& cache);
   /// Whether another try of this snapshot would only abort too: two have asked for the same step, and its
   /// records have yet to be all in hand.
   [[nodiscard]] bool is_gathering(PinId pin, LocalCache& cache);
-  /// Call as the read closes.
-  void end(Step step, bool answered);
 
-  /// Does a little work for each step, and lets go the trails that no watch or pin uses. One with a read that
-  /// went unanswered stays for `patience`.
-  void maintain(LocalCache& cache, const Pins& pins, Instant now, Duration patience);
+  /// Does a little work for each step, and lets go the trails that are no longer in use.
+  void maintain(LocalCache& cache);
   /// Lets go the records of the trails for which there is no room. Those of retries go last, and the oldest
   /// last among them, so that one snapshot after another can finish.
   void fit(Room room, LocalCache& cache);
@@ -69,31 +59,31 @@ class Trails {
     bool gathered = false;    ///< It has been in hand. Waiting again would only let more of its keys move.
   };
   /// By number. Snapshots that begin alike may go on differently, so a number may have several.
-  using Steps = std::multimap<std::size_t, Kept>;
+  using Steps = std::multimap<TrailStep::Number, Kept>;
   struct Trail {
-    /// The lower has the first claim to room.
-    [[nodiscard]] auto rank() const { return std::tuple(!retried, watches == 0, began); }
-    [[nodiscard]] std::size_t most_keys(Room room) const { return retried ? room.for_retries : room.usual; }
-
+    std::size_t name = 0;
     Steps steps;
     std::size_t keys = 0;
-    std::size_t watches = 0;
-    std::size_t unfinished = 0;  ///< The reads that went unanswered, and have not been tried again.
-    bool retried = false;        ///< A snapshot has begun after one of those, and the trail is still in use.
-    std::uint64_t began = 0;     ///< Its place in the order in which trails first kept a step.
-    Instant last_used;
+    std::uint64_t began = 0;  ///< Its place in the order in which trails first kept a step.
   };
 
-  static std::size_t name_of(const Query& query);
+  [[nodiscard]] bool is_retried(const Trail& trail) const { return uses_.of(trail.name).retried; }
+  /// The lower has the first claim to room.
+  [[nodiscard]] auto rank(const Trail& trail) const {
+    return std::tuple(!is_retried(trail), uses_.of(trail.name).watches == 0, trail.began);
+  }
+  [[nodiscard]] std::size_t most_keys(const Trail& trail, Room room) const {
+    return is_retried(trail) ? room.for_retries : room.usual;
+  }
   /// The step that a query takes the place of, or the end if it is to have a place of its own.
-  static Steps::iterator replaced_by(const Query& query, std::size_t number, Steps& steps);
+  static Steps::iterator replaced_by(const Query& query, TrailStep::Number number, Steps& steps);
   void let_go(Trail& trail, std::unique_ptr<CurrentRead> step, LocalCache* cache);
   void let_go(Trail& trail, LocalCache* cache);
 
+  TrailUses& uses_;
   std::size_t keys_ = 0;
   std::uint64_t asked_ = 0;
   std::map<std::size_t, Trail> trails_;
-  std::map<PinId, Step> next_steps_;
 };
 
 }  // namespace kestrel::core

@@ -23,8 +23,9 @@ bool CommonVersion::sets_pace(const Tuner& tuner, Instant now) {
   const auto allowed = [&](Duration most) {
     return pace_setters_.has(tuner.channel()) ? most : most / 5 * 4;
   };
-  const Duration most_lag =
-      std::min(allowed(kMostLag), allowed(kMostSkew + std::max(tuner.backlog(), Duration())));
+  // While its beacons come in time, only a queue at the sender can make it trail.
+  const Duration queue = tuner.lacks_beacon(now) ? std::max(tuner.backlog(), Duration()) : kMostLag;
+  const Duration most_lag = std::min(allowed(kMostLag), allowed(kMostSkew) + queue);
   const bool sets = tuner.is_unbroken(now) && lag(tuner.version(), now) <= most_lag &&
                     tuner.transit() - allowed(kMostSkew) <= quickest_transit_;
   sets ? pace_setters_.add(tuner.channel()) : pace_setters_.remove(tuner.channel());

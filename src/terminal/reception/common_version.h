@@ -11,8 +11,8 @@ class CommonVersion {
   /// A channel that trails the quickest by more than this is left behind, as for a gap. Its reports may queue
   /// at the sender for nearly as long, and go on doing so while the link is full.
   static constexpr Duration kMostLag = std::chrono::seconds(5);
-  /// So is one whose carrier is this much later than the quickest, or that trails by this much more than its
-  /// beacons show to be queued.
+  /// So is one whose carrier is this much later than the quickest, or whose beacon is overdue while it trails
+  /// by this much more than the last one showed to be queued.
   static constexpr Duration kMostSkew = std::chrono::milliseconds(1500);
 
   /// Has the tuners apply as many reports as they can together. With `is_crowded` the reports that wait take

@@ -24,6 +24,10 @@ constexpr std::size_t kPassedReportDivisor = 3;
 constexpr Duration kLongestEarliness = 6s;
 constexpr std::size_t kEarlyPagesDivisor = 8;
 
+constexpr Duration kLongestBeaconInterval = 2s;
+/// A beacon may wait behind a block of reports, and at the usual interval one may be lost.
+constexpr Duration kBeaconGrace = 800ms;
+
 /// Of a page or rows.
 std::optional<Version> version_of_values(const wire::Frame& frame) {
   if (const auto* page = std::get_if<wire::PageFrame>(&frame)) return page->version;
@@ -141,6 +145,16 @@ bool Tuner::take_schema(const wire::SchemaPart& part) {
   return true;
 }
 
+void Tuner::note_timing(FeedTime sent, FeedTime sent_before, Instant arrival) {
+  const Duration transit = arrival.time_since_epoch() - sent.time_since_epoch();
+  // One that was held up does not put off the next.
+  const Duration lateness = std::clamp(transit - std::exchange(transit_, transit), Duration(), kBeaconGrace);
+  // A sender may hasten one, so the longer of the last two intervals counts.
+  const Duration interval = std::clamp(sent - sent_before, Duration(), kLongestBeaconInterval);
+  beacon_overdue_ =
+      arrival - lateness + std::max(interval, std::exchange(beacon_interval_, interval)) + kBeaconGrace;
+}
+
 void Tuner::take_beacon(const wire::BeaconFrame& beacon, Instant arrival) {
   feed_.take_ancestors(beacon.ancestors, arrival);
   if (clock_.is_void(beacon.set_back)) return;
@@ -153,7 +167,7 @@ void Tuner::take_beacon(const wire::BeaconFrame& beacon, Instant arrival) {
   beacon_.version = std::max(beacon.version, before.version);
   // Of two between the same commits, either may be the late one.
   if (std::is_eq(order) && before.schema.version != 0) beacon_.cycle = std::min(beacon.cycle, before.cycle);
-  transit_ = arrival.time_since_epoch() - beacon.latest.time_since_epoch();
+  note_timing(beacon.latest, before.latest, arrival);
   clock_.follow(beacon.set_back);
   clock_.observe_air(beacon.latest, arrival, oldest_snapshot(beacon_.cycle));
   cache_->hear(beacon_);
@@ -252,8 +266,8 @@ bool Tuner::apply_next(Section section, Instant now) {
     if (skips && begun_[section]) feed_.gaps().skipped(section, place(now));
     if (heading) silent_publishers_.complete(*heading);
     cache_->apply(section, *record, heading);
-    const bool after_skip = !std::exchange(at_report_[section], true) || skips;
-    if (heading) listener_.on_commit(*heading, after_skip);
+    at_report_[section] = true;
+    if (heading) listener_.on_commit(*heading);
     listener_.on_applied(record->version);
     if (heading) last_report_ = now;
     begun_[section] = true;

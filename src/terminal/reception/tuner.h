@@ -13,8 +13,7 @@ namespace kestrel::core {
 class TunerListener {
  public:
   virtual ~TunerListener() = default;
-  /// `after_skip` is true for the first commit of all, and for the first after versions were skipped.
-  virtual void on_commit(const Commit& commit, bool after_skip) = 0;
+  virtual void on_commit(const Commit& commit) = 0;
   /// Either section has taken this version. For the first, that follows on_commit().
   virtual void on_applied(Version version) = 0;
 };
@@ -86,6 +85,8 @@ class Tuner {
   [[nodiscard]] Duration backlog() const {
     return cache_ ? beacon_.latest - cache_->head().reading() : Duration();
   }
+  /// Whether its next beacon is overdue, so that those two may no longer hold.
+  [[nodiscard]] bool lacks_beacon(Instant now) const { return now > beacon_overdue_; }
   /// The version of the next whole report, if only the ceiling holds it back.
   [[nodiscard]] std::optional<Version> held() const { return held_; }
   /// The version that it would be at if it had lost nothing.
@@ -129,6 +130,8 @@ class Tuner {
   void take_frame(const wire::Frame& frame, const wire::Block& block);
   /// Says whether the cache now has the schema that this is a part of.
   bool take_schema(const wire::SchemaPart& part);
+  /// Of a beacon, and of the one before it.
+  void note_timing(FeedTime sent, FeedTime sent_before, Instant arrival);
   void take_beacon(const wire::BeaconFrame& beacon, Instant arrival);
   void take_model(const wire::ModelFrame& model, Instant arrival);
   void take_deferred();
@@ -159,6 +162,8 @@ class Tuner {
   Bytes recalled_;
   wire::BeaconFrame beacon_;
   Duration transit_{};
+  Duration beacon_interval_{};
+  Instant beacon_overdue_;
   wire::SchemaCollector next_schema_;
   std::map<FieldIndex, wire::PartCollector> words_parts_;
   wire::SilentListReader silent_publishers_;

@@ -39,12 +39,12 @@ void Departures::give_up_place() {
 void Departures::take_place(const Stamp& stamp) {
   if (last_asked == nullptr || last_asked != working_for) return;
   const std::lock_guard lock(last_asked->mutex_);
-  last_asked->places_[std::this_thread::get_id()] = {position_of(stamp)};
+  last_asked->enter(stamp);
 }
 
 [[gnu::hot]] bool Departures::passes_at_once(Stamp& stamp, bool pinned, const Wait& wait) {
   if (const std::lock_guard lock(mutex_); is_at_work()) {
-    if (!pinned) places_[std::this_thread::get_id()] = {position_of(stamp)};
+    if (!pinned) enter(stamp);
     return true;
   } else if (is_first(position_of(stamp))) {  // NOLINT(readability-else-after-return): the lock is held
     departed_ = std::max(departed_, position_of(stamp));
@@ -64,7 +64,7 @@ bool Departures::has_turn(const Stamp& stamp) {
 void Departures::await_turn(const Stamp& stamp, const Wait& wait) {
   const auto deadline = std::max(wait.deadline, Wait::Clock::now() + kLeastWaitToDepart);
   std::unique_lock lock(mutex_);
-  places_[std::this_thread::get_id()] = {position_of(stamp)};
+  enter(stamp);
   while (!left_.wait_for(lock, kBetweenLooksAtPlaces, [&] { return is_first(position_of(stamp)); })) {
     if (!wait.stop.stop_requested() && Wait::Clock::now() < deadline) continue;
     leave();
@@ -81,13 +81,24 @@ bool Departures::depart(const Stamp& stamp) {
 }
 
 bool Departures::is_first(Position position) const {
-  return std::ranges::none_of(places_, [&](const auto& each) {
-    return each.second.position < position && Wait::Clock::now() < each.second.taken + kLongestWork;
-  });
+  return std::none_of(queue_.begin(), queue_.lower_bound(position),
+                      [](const auto& place) { return Wait::Clock::now() < place.second + kLongestWork; });
+}
+
+void Departures::enter(const Stamp& stamp) {
+  const auto place = queue_.emplace(position_of(stamp), Wait::Clock::now());
+  leave();
+  places_.emplace(std::this_thread::get_id(), place);
 }
 
 void Departures::leave() {
-  if (places_.erase(std::this_thread::get_id()) > 0) left_.notify_all();
+  const auto own = places_.extract(std::this_thread::get_id());
+  if (!own) return;
+  const Position position = own.mapped()->first;
+  queue_.erase(own.mapped());
+  // Thousands may wait, so they are woken only when the turn has come for some of them.
+  if (const auto next = queue_.upper_bound(position); next != queue_.end() && is_first(next->first))
+    left_.notify_all();
 }
 
 }  // namespace kestrel::runtime

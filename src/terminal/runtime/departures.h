@@ -53,20 +53,19 @@ class Departures {
   bool depart(const Stamp& stamp);
 
  private:
-  struct Place {
-    Position position;
-    Wait::Clock::time_point taken = Wait::Clock::now();
-  };
+  using Queue = std::multimap<Position, Wait::Clock::time_point>;  ///< With when each place was taken.
 
   static Stamp& stamp_in(Stamp& stamp) { return stamp; }
   static Stamp& stamp_in(Answer& answer) { return answer.stamp; }
   [[nodiscard]] bool is_first(Position position) const;
+  void enter(const Stamp& stamp);
   void leave();
 
   OwningProcess process_;
   std::mutex mutex_;
   std::condition_variable left_;
-  std::map<std::thread::id, Place> places_;
+  Queue queue_;
+  std::map<std::thread::id, Queue::iterator> places_;
   Position departed_;
 };
 

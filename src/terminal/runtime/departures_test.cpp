@@ -1,6 +1,7 @@
 #include "terminal/runtime/departures.h"
 
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
 #include <future>
 
@@ -35,6 +36,29 @@ TEST_F(TwoResults, WorkThatWaitsHoldsUpNobodyAndIsThenOvertaken) {
   departures.give_up_place();
   EXPECT_TRUE(give_later(0s).get());
   EXPECT_FALSE(departures.depart(earlier));
+}
+
+TEST_F(TwoResults, TheLaterIsNotWokenByEachOfACrowdBeforeIt) {
+  const Departures::Work work(departures);
+  ASSERT_TRUE(departures.passes_at_once(earlier, false, 0s));
+  const auto begun = Wait::Clock::now();
+  auto wakings = std::async(std::launch::async, [this] {
+    departures.await_turn(later, 1min);
+    rusage usage{};
+    getrusage(RUSAGE_THREAD, &usage);
+    return usage.ru_nvcsw;
+  });
+  std::jthread([this] {
+    for (int each = 0; each < 1000; ++each) {
+      departures.await_turn(earlier, 1min);
+      departures.depart(earlier);
+      std::this_thread::sleep_for(200us);
+    }
+  }).join();
+  departures.depart(earlier);
+  const auto woken = wakings.get();
+  // It also looks twenty times a second, and may wait for the lock then.
+  EXPECT_LT(woken, 100 + (Wait::Clock::now() - begun) / 10ms);
 }
 
 TEST_F(TwoResults, AWaitForATurnEndsAtItsDeadlineAndWhenCancelled) {

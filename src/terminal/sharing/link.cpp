@@ -113,14 +113,20 @@ runtime::Attempt<Bytes> Link::await_reply(Connection connection, const Wait& wai
   const Patience patience = patience_for(wait);
   ReplyKind kind{};
   Bytes body;
+  bool is_behind = false;
   for (const std::stop_callback on_stop(wait.stop, [&] { connection.shut(); });;) {
     const FrameHead head = connection.receive_head(patience, passed);
     body = connection.receive_body(head, patience);
     kind = ReplyKind(head.kind);
     if (kind != ReplyKind::kProgress) break;
     if (is_lost()) throw Broken();
+    // Of the reports that piled up behind a slow call, only the last is news.
+    is_behind = is_behind && connection.await(0s);
+    if (is_behind || !wait.on_progress) continue;
+    const Instant begun = os::local_now();
     Reader in(body);
-    if (wait.on_progress) wait.on_progress(decode<Progress>(in));
+    wait.on_progress(decode<Progress>(in));
+    is_behind = os::local_now() - begun > kHeartbeat;
   }
   if (!wait.stop.stop_requested()) put_back(std::move(connection));
   if (kind == ReplyKind::kResult) return body;

@@ -3,6 +3,7 @@
 #include <future>
 #include <random>
 
+#include "expected_failure.h"
 #include "terminal/runtime/test_feed.h"
 #include "terminal/sharing/attached_terminal.h"
 #include "terminal/sharing/attachment.h"
@@ -94,7 +95,10 @@ TEST_F(BoardTest, ACopyFollowsEveryKindOfChangeThoughItSkipsEditions) {
       [&] {
         answer.table = {1 + dice() % 500, 1 + dice() % 2};
       },
-      [&] { answer.table.set_key(row(), std::to_string(dice())); },
+      [&] {
+        const std::string key = std::to_string(dice());
+        answer.table.set_key(row(), key);
+      },
       [&] {
         (answer.table = {1, 1}).set_text(0, 0, std::to_string(dice() % 10));
       },
@@ -347,6 +351,15 @@ TEST_F(Guests, OvertakenTransactionsOfTwoProgramsRunAgainTogether) {
   });
 }
 
+TEST_F(Guests, KeepTheirSnapshotsWhenAProgramThatHostsEnds) {
+  const Snapshot snapshot = guest.pin();
+  std::ignore = snapshot.read(moving_bids(), kPatience);
+  host.reset();
+  const Terminal daemon(feed.file(), as_daemon(feed));
+  expect_failure("the terminal that held the snapshot has ended",
+                 [&] { std::ignore = snapshot.read(moving_bids(), kPatience); });
+}
+
 TEST_F(Guests, OneTakesOverWhenAProgramThatHostsEnds) {
   Terminal other(feed.file());
   wait_until([&] { return host->status().reading("attached_programs") == 2; });
@@ -475,6 +488,20 @@ TEST(Daemon, KeepsItsFolderFromAProgramThatStartsJustAfterThatWasDeleted) {
   ASSERT_TRUE(program.status().attached);
   feed.deaf = false;
   EXPECT_NO_THROW(std::ignore = program.read(moving_bids(), kPatience));
+}
+
+TEST(Daemon, AProgramThatIsSlowOverEachReportOfProgressIsNotToldOfThoseThatPiledUp) {
+  TestFeed feed;
+  feed.deaf = true;
+  const Terminal daemon(feed.file(), as_daemon(feed));
+  Terminal program(feed.file());
+  int reports = 0;
+  Wait wait(2s);
+  wait.on_progress = [&](const Progress& progress) {
+    if (progress.cause != Cause::kNoTerminal && ++reports == 1) std::this_thread::sleep_for(3s);
+  };
+  EXPECT_THROW(std::ignore = program.read(moving_bids(), wait), Unavailable);
+  EXPECT_LE(reports, 4);
 }
 
 TEST(Daemon, WaitsForAUnicastLineThatIsAboutToBeFreed) {

@@ -16,7 +16,6 @@ namespace {
 constexpr std::string_view kDigits = "0123456789";
 constexpr std::size_t kLongestUnit = 12;
 constexpr std::size_t kLongestDate = 64;
-constexpr std::size_t kStartOfName = 6;
 
 bool is_capital(char letter) { return letter >= 'A' && letter <= 'Z'; }
 bool is_small(char letter) { return letter >= 'a' && letter <= 'z'; }
@@ -26,26 +25,6 @@ bool take_out(std::string& text, std::string_view part) {
   const std::size_t at = text.find(part);
   if (at != std::string::npos) text.erase(at, part.size());
   return at != std::string::npos;
-}
-
-/// Accented letters have several plain spellings, so they are left out. So is an article.
-std::vector<std::string> words_of_name(std::string_view name) {
-  std::vector<std::string> words = words_of(name);
-  for (std::string& word : words) {
-    if (std::ranges::any_of(word, is_small))
-      std::erase_if(word, [](char byte) { return (byte & 0x80) != 0; });
-  }
-  std::erase(words, "the");
-  return words;
-}
-
-/// As INTL is for International.
-bool is_short_for(std::string_view brief, std::string_view word) {
-  if (brief.size() < 3 || brief.front() != word.front()) return brief == word;
-  for (const char letter : word) {
-    if (brief.starts_with(letter)) brief.remove_prefix(1);
-  }
-  return brief.empty();
 }
 
 }  // namespace
@@ -145,19 +124,6 @@ std::vector<std::string> words_of(std::string_view text) {
   }
   if (words.back().empty()) words.pop_back();
   return words;
-}
-
-bool are_alike_names(std::string_view one, std::string_view other) {
-  const std::vector<std::string> words = words_of_name(one);
-  const std::vector<std::string> others = words_of_name(other);
-  const auto start_of = [](const std::vector<std::string>& some) {
-    return std::accumulate(some.begin(), some.end(), std::string()).substr(0, kStartOfName);
-  };
-  if (words.empty() || others.empty()) return words == others;
-  const bool are_turned =
-      std::ranges::count(others, words.front()) > 0 && std::ranges::count(words, others.front()) > 0;
-  return are_turned || start_of(words) == start_of(others) || is_short_for(words.front(), others.front()) ||
-         is_short_for(others.front(), words.front());
 }
 
 std::string shape_of(std::string_view cell) {

@@ -38,7 +38,9 @@ std::optional<Amount> any_number_in(std::string_view cell);
 bool reads_two_ways(std::string_view cell);
 bool has_number(const Row& row);
 /// A spreadsheet's, such as #REF!. It hides a figure, which a blank does not.
-inline bool is_error(std::string_view cell) { return cell.starts_with('#'); }
+inline bool is_error(std::string_view cell) {
+  return cell.starts_with('#') || cell.starts_with('?') || cell.starts_with("..");
+}
 /// Empty, or only dashes.
 bool is_blank(std::string_view cell);
 
@@ -46,8 +48,6 @@ bool is_blank(std::string_view cell);
 std::string folded(std::string_view cell);
 /// Its runs of letters and digits, folded.
 std::vector<std::string> words_of(std::string_view text);
-/// Whether they start alike, or the first word of each is in the other. Accents and spacing may differ.
-bool are_alike_names(std::string_view one, std::string_view other);
 /// One of the shapes above, or else the cell folded. Amounts and dates may change from file to file.
 std::string shape_of(std::string_view cell);
 /// The row's words, with dates and numbers left to vary, and then <number> or <zero> if it has figures. The

@@ -8,6 +8,7 @@
 
 #include "base/csv/placeholder.h"
 #include "base/record/text.h"
+#include "terminal/valuation/names.h"
 #include "terminal/valuation/plausible.h"
 #include "terminal/valuation/total_checks.h"
 
@@ -31,6 +32,16 @@ bool may_go_on(const Row& row, std::size_t column, char decimal_mark) {
   return false;
 }
 
+/// Whether digits are missing before its point, as in a spreadsheet's 1.23E+06 for 1234567.
+bool is_shortened(std::string_view cell) {
+  const std::size_t mark = cell.find_first_of("Ee");
+  if (mark == std::string::npos || !any_number_in(cell)) return false;
+  const auto digits =
+      std::ranges::count_if(cell.substr(0, mark), [](char byte) { return byte >= '0' && byte <= '9'; });
+  return digits > 0 &&
+         static_cast<double>(digits) <= any_number_in(cell.substr(mark + 1)).value_or(Amount()).approximate();
+}
+
 /// A sign may serve several currencies, and those of rare ones are not known.
 bool may_be_unit_of(const std::string& unit, const std::string& code) {
   const std::string named = currency_of_mark(unit);
@@ -51,6 +62,7 @@ class Checker {
       if (line.holding.doubt.empty()) line.holding.doubt = doubt_of(line);
       if (line.quote.listed) check_name(line);
     });
+    check_shortened_amounts();
     check_unnamed_rates();
     check_pasted_twice();
     check_totals(sheet_, layout_, currencies_.size() > 1, reading_);
@@ -377,6 +389,23 @@ class Checker {
     reading_.news.push_back({News::Kind::kName, line.index,
                              fmt::format("Line {}: the name {} is new for {}.", line.row.line,
                                          in_quotes(line.holding.name), in_quotes(line.holding.symbol))});
+  }
+
+  void check_shortened_amounts() {
+    for (std::size_t index = 0; index < reading_.rows.size(); ++index) {
+      const RowReading& use = reading_.rows[index];
+      if (!use.holding || use.is_exempt) continue;
+      Holding& holding = reading_.holdings[*use.holding];
+      const auto is_amount = [&](std::size_t column) {
+        if (!use.quantity) return holding.kind == Holding::Kind::kCash;
+        const std::vector<Column>& columns = layout_.tables[use.place.table.value()].columns;
+        return column < columns.size() && columns[column].counts();
+      };
+      for (std::size_t column = 0; column < sheet_.rows[index].cells.size(); ++column) {
+        if (is_amount(column) && is_shortened(sheet_.rows[index].cells[column]))
+          holding.doubt = "a spreadsheet may have shortened its amount: write it in full";
+      }
+    }
   }
 
   void check_pasted_twice() {

@@ -122,6 +122,7 @@ struct Layout {
 
   // What the files that were confirmed had.
   std::set<std::string> required;  ///< Lines, so that a file cut short is noticed.
+  std::set<std::string> signs;     ///< Each is what negates some amounts, and then the sign that they had.
   std::map<std::string, std::set<std::string>, std::less<>> known;  ///< Symbols, and their folded names.
   std::set<std::string> overrules;                                  ///< The fingerprints of other layouts.
 

@@ -125,6 +125,7 @@ std::string to_toml(const Layout& layout) {
   if (layout.repeated_tables)
     text += fmt::format("repeated_tables = {}\n", layout.repeated_tables->open ? "\"?\"" : "true");
   if (!layout.required.empty()) text += "required = " + toml_list(layout.required) + "\n";
+  if (!layout.signs.empty()) text += "signs = " + toml_list(layout.signs) + "\n";
   if (!layout.overrules.empty()) text += "overrules = " + toml_list(layout.overrules) + "\n";
   for (const Table& table : layout.tables) {
     text += "\n[[tables]]\ncolumns = [\n";
@@ -152,12 +153,13 @@ Layout parse_layout(std::string_view toml) try {
   const toml::table file = toml::parse(toml);
   if (file["format"].value<std::int64_t>() != kLayoutFormat)
     throw InputError(fmt::format("this release reads layouts with format = {}", kLayoutFormat));
-  with_only(&file, {"format", "decimal_mark", "separator", "repeats", "repeated_tables", "required",
+  with_only(&file, {"format", "decimal_mark", "separator", "repeats", "repeated_tables", "required", "signs",
                     "overrules", "tables", "rows", "lines", "aliases", "known"});
   Layout layout{.lines = rules_at(file.get("lines")),
                 .decimal_mark = character_at(file.get("decimal_mark"), ".,", 0),
                 .separator = character_at(file.get("separator"), ",;\t|", ','),
                 .required = folded_texts_at(file.get("required")),
+                .signs = folded_texts_at(file.get("signs")),
                 .overrules = folded_texts_at(file.get("overrules"))};
   if (node_as<toml::value<bool>>(file.get("repeats"), "true or false").get()) layout.repeats.emplace();
   if (node_as<toml::value<bool>>(file.get("repeated_tables"), "true or false").get())

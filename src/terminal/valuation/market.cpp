@@ -24,7 +24,8 @@ bool Market::learn(const std::string& key, Quote quote) {
   Quote& known = place->second;
   const bool is_same = !is_new && known.listed == quote.listed &&
                        known.is_unreadable == quote.is_unreadable && known.currency == quote.currency &&
-                       known.multiplier == quote.multiplier && (known.price || !quote.price);
+                       known.multiplier == quote.multiplier && (known.price || !quote.price) &&
+                       (!known.name || !quote.name || known.name == quote.name);
   if (!is_same) {
     known = std::move(quote);
     return true;

@@ -1,5 +1,5 @@
-// What the feed said of each key when it was first seen. Files are checked against this, so that a price that
-// moves while it is watched never takes its line out of the total.
+// What the feed said of each key when it was first seen, or last became another. Files are checked against
+// this, so that a price that moves while it is watched never takes its line out of the total.
 #pragma once
 
 #include <set>

@@ -203,7 +203,7 @@ Portfolio settle(const HoldingsFile& file, const Proposer& propose, Market& mark
   if (file.is_strict && !proposal.unused.empty())
     throw InputError("the file raises no question " + in_quotes(proposal.unused.front()));
   const auto rules = [](const Layout& layout) {
-    return std::tie(layout.tables, layout.aliases, layout.rows);
+    return std::tie(layout.tables, layout.aliases, layout.rows, layout.signs);
   };
   const bool is_unchanged = preview->holdings == start.reading->holdings &&
                             (file.choices.answers.empty() || rules(proposal.layout) == rules(start.layout));

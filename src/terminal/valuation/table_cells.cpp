@@ -114,9 +114,8 @@ DecimalMark decimal_mark_in(const Sheet& sheet, const Layout& layout, const std:
 std::optional<Amount> quantity_in(const Row& row, const Table& table, char decimal_mark) {
   std::optional<Amount> net;
   for (std::size_t column = 0; column < table.columns.size(); ++column) {
-    if (table.columns[column].counts() && is_error(row.cell(column))) return {};
-    if (!table.columns[column].counts() || row.cell(column).empty() || csv::is_placeholder(row.cell(column)))
-      continue;
+    // Any other word for no value may mean that it is unknown.
+    if (!table.columns[column].counts() || is_blank(row.cell(column))) continue;
     const std::optional<Figure> figure = figure_in(row.cell(column), decimal_mark);
     if (!figure) return {};
     if (!net) net.emplace();

@@ -73,6 +73,7 @@ checkpoint::Checkpoint read_backup_for_rehearsal(const std::filesystem::path& fi
   state.controls.publishers = {};
   state.silent_publishers = {};
   backup.servers = {};
+  backup.revoked.clear();
   backup.server_state = sequencer::encode_server_state(state);
   return backup;
 }

@@ -1,16 +1,19 @@
 #include "tools/admin/create_feed.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
 #include "base/config/settings_table.h"
 #include "base/os/clock.h"
 #include "base/os/file.h"
+#include "server/cluster/certificate_notes.h"
 #include "server/cluster/new_lineage.h"
 #include "server/sequencer/server_state.h"
 #include "server/settings/key_files.h"
 #include "server/settings/peer_key.h"
+#include "server/uplink/highest_air.h"
 #include "tools/admin/data_folder.h"
 #include "tools/admin/seat_changes.h"
 #include "tools/admin/settings_text.h"
@@ -23,21 +26,34 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kServerFile = "server.toml";
+constexpr std::string_view kIssuedFile = "authority.issued";
 
-/// What the disks of that feed's bundles hold, if any lie beside its root key.
-std::vector<Memory> memories_beside(const fs::path& root_file, FeedId feed) {
+/// What the files beside a feed's root key know of it.
+struct Remains {
   std::vector<Memory> memories;
+  Lineage lineage = 0;  ///< The highest.
+  cluster::Serials certificates;
+};
+
+Remains remains_beside(const fs::path& root_file, FeedId feed) {
+  const fs::path folder = fs::absolute(root_file).parent_path();
+  Remains remains{.certificates = cluster::CertificateNotes::read(folder / kIssuedFile).unused_by({})};
   std::error_code unlisted;
-  for (const auto& bundle : fs::directory_iterator(fs::absolute(root_file).parent_path(), unlisted)) {
+  for (const auto& bundle : fs::directory_iterator(folder, unlisted)) {
     try {
       const settings::ServerConfig server = settings::load_server_config(bundle.path() / kServerFile);
-      if (const auto state = server.feed == feed ? disk_state(server) : std::nullopt)
-        memories.push_back(memory_of(*state));
+      if (server.feed != feed) continue;
+      remains.certificates.merge(cluster::CertificateNotes::read(server.certificates_file()).revoked());
+      if (const auto state = disk_state(server)) {
+        remains.memories.push_back(memory_of(*state));
+        remains.lineage = std::max(remains.lineage, state->lineage);
+      }
+      remains.lineage = std::max(remains.lineage, uplink::read_highest_air(server).lineage);
     } catch (const std::runtime_error&) {
       // It is no bundle.
     }
   }
-  return memories;
+  return remains;
 }
 
 class FeedWriter {
@@ -66,12 +82,9 @@ class FeedWriter {
       authority_ = cluster::make_authority("Kestrel Feed " + config::feed_id_text(root_.feed));
   }
 
-  [[nodiscard]] CreatedFeed write() const {
+  [[nodiscard]] CreatedFeed write() {
     os::write_file(folder_ / "root.key", as_bytes(settings::root_key_text(root_)), os::kPrivateFile);
-    if (authority_) {
-      os::write_file(folder_ / "authority.pem", as_bytes(authority_->certificate));
-      os::write_file(folder_ / "authority.key", as_bytes(authority_->key), os::kPrivateFile);
-    }
+    if (authority_) certify_servers(*authority_);
     for (const settings::PublisherConfig& publisher : feed_.settings.publishers.sections) {
       if (publisher.credential.empty()) continue;
       os::write_file(folder_ / (publisher.name + ".credential"), as_bytes(publisher.credential + "\n"),
@@ -97,12 +110,14 @@ class FeedWriter {
   /// A later signing key retires the old servers for good. A later lineage alone would not: a lone server
   /// begins one at every start.
   void succeed(const OperatorsWord& word) {
+    Remains remains = remains_beside(word.root_file, root_.feed);
     const SettledState settled = settle_authority(feed_.settings, first_checkpoint(), Past::kRebuilt,
-                                                  memories_beside(word.root_file, root_.feed), word);
+                                                  std::move(remains.memories), word);
     state_ = sequencer::decode_server_state(settled.state.server_state);
     lines_ = settled.lines;
+    notes_.revoke(remains.certificates);
     if (has_authority_beside(word.root_file)) authority_ = read_authority(word.root_file.parent_path());
-    lineage_ = cluster::lineage_after(settled.heard.lineage, os::wall_now());
+    lineage_ = cluster::lineage_after(std::max(settled.heard.lineage, remains.lineage), os::wall_now());
     // Another copy of the root key may have certified later keys, but hardly one in every minute.
     const auto minute =
         static_cast<std::uint32_t>(os::wall_now().time_since_epoch() / std::chrono::minutes(1));
@@ -110,6 +125,16 @@ class FeedWriter {
     root_ = change_root_key(word.root_file,
                             [&](settings::RootKey& key) { key.has_seats |= state_.seats.exists(); });
     state_.controls.key_serial = signing_key_.serial;
+  }
+
+  void certify_servers(const cluster::CertifiedKey& authority) {
+    os::write_file(folder_ / "authority.pem", as_bytes(authority.certificate));
+    os::write_file(folder_ / "authority.key", as_bytes(authority.key), os::kPrivateFile);
+    notes_.add_to(folder_ / kIssuedFile);
+    for (const settings::ServerAddress& server : feed_.settings.servers) {
+      certificates_[server.name] = issue_certificate(folder_, server);
+      notes_.note_holder(cluster::serial_of(certificates_[server.name].own.certificate), server);
+    }
   }
 
   [[nodiscard]] checkpoint::Checkpoint first_checkpoint() const {
@@ -127,7 +152,7 @@ class FeedWriter {
       os::write_file(bundle / *config.popularity_file, os::read_file(*feed_.popularity_file));
     }
     if (authority_) {
-      const settings::TlsFiles files = write_certificates(bundle / "tls", *authority_, server.host);
+      const settings::TlsFiles files = write_certificates(bundle / "tls", certificates_.at(server.name));
       config.tls = {relative(files.authority, bundle), relative(files.certificate, bundle),
                     relative(files.key, bundle)};
     }
@@ -140,6 +165,7 @@ class FeedWriter {
                    os::kPrivateFile);
     if (!config.tls) settings::write_peer_key(config.peer_key_file, peer_key_);
     start_lineage(config, first_checkpoint(), config.list().names());
+    notes_.add_to(config.certificates_file());
   }
 
   fs::path folder_;
@@ -151,6 +177,8 @@ class FeedWriter {
   std::string lines_;
   wire::KeySeed peer_key_ = wire::random_seed();
   std::optional<cluster::CertifiedKey> authority_;
+  std::map<std::string, cluster::PeerCertificates> certificates_;
+  cluster::CertificateNotes notes_;
 };
 
 }  // namespace
@@ -164,12 +192,30 @@ bool has_authority_beside(const fs::path& root_file) {
   return fs::exists(root_file.parent_path() / "authority.key");
 }
 
-settings::TlsFiles write_certificates(const fs::path& folder, const cluster::CertifiedKey& authority,
-                                      const std::string& host) {
+cluster::PeerCertificates issue_certificate(const fs::path& authority_folder,
+                                            const settings::ServerAddress& server) {
+  const cluster::CertifiedKey authority = read_authority(authority_folder);
+  const cluster::CertifiedKey own = cluster::certify_host(authority, server.host);
+  cluster::CertificateNotes issued;
+  issued.note_holder(cluster::serial_of(own.certificate), server);
+  try {
+    issued.add_to(authority_folder / kIssuedFile);
+  } catch (const std::system_error& error) {
+    spdlog::warn("a rebuild may not know of this certificate: {}",
+                 error.what());  // The medium may be read-only.
+  }
+  return {authority.certificate, own};
+}
+
+std::string serial_in(const settings::TlsFiles& files) {
+  return cluster::serial_of(std::string(as_text(os::read_file(files.certificate))));
+}
+
+settings::TlsFiles write_certificates(const fs::path& folder, const cluster::PeerCertificates& certificates) {
   settings::TlsFiles files{folder / "authority.pem", folder / "server.pem", folder / "server.key"};
-  const cluster::CertifiedKey own = cluster::certify_host(authority, host);
+  const auto& [authority, own] = certificates;
   os::make_folder(folder);
-  os::write_file(files.authority, as_bytes(authority.certificate));
+  os::write_file(files.authority, as_bytes(authority));
   os::write_file(files.certificate, as_bytes(own.certificate));
   os::write_file(files.key, as_bytes(own.key), os::kPrivateFile);
   return files;

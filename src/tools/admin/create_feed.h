@@ -36,9 +36,13 @@ cluster::CertifiedKey read_authority(const std::filesystem::path& folder);
 
 /// Whether the feed of that root key was made with TLS, as far as the files beside it show.
 bool has_authority_beside(const std::filesystem::path& root_file);
-/// Fills a bundle's tls folder for a server at `host`.
+/// Makes a certificate, and notes it beside the authority in that folder, for a rebuild to revoke.
+cluster::PeerCertificates issue_certificate(const std::filesystem::path& authority_folder,
+                                            const settings::ServerAddress& server);
+std::string serial_in(const settings::TlsFiles& files);
+/// Fills a bundle's tls folder.
 settings::TlsFiles write_certificates(const std::filesystem::path& folder,
-                                      const cluster::CertifiedKey& authority, const std::string& host);
+                                      const cluster::PeerCertificates& certificates);
 
 /// Where `kestrel create` put the root key, for a bundle that has not been moved.
 std::filesystem::path root_key_beside(const std::filesystem::path& server_file);

@@ -29,8 +29,7 @@ NewBundle::NewBundle(const std::filesystem::path& model_file, std::filesystem::p
     if (authority_folder.empty()) authority_folder = model.parent_path();
     if (!exists(authority_folder / "authority.key"))
       throw InputError("the server needs a certificate. Name the folder with authority.key as --authority");
-    authority_ = read_authority(authority_folder);
-    if (as_text(os::read_file(config_.tls->authority)).find(authority_->certificate) ==
+    if (as_text(os::read_file(config_.tls->authority)).find(read_authority(authority_folder).certificate) ==
         std::string_view::npos)
       throw InputError(authority_folder.string() + " holds another authority than the servers'");
     config_.tls = {"tls/authority.pem", "tls/server.pem", "tls/server.key"};
@@ -40,6 +39,8 @@ NewBundle::NewBundle(const std::filesystem::path& model_file, std::filesystem::p
   check_unused(folder_);
   os::make_folder(folder_);
   permissions(folder_, std::filesystem::perms::owner_all);
+  if (config_.tls)
+    certificates_ = issue_certificate(authority_folder, config::find_server(servers, config_.name).value());
 }
 
 std::string NewBundle::settings_text(const config::ServerList& list) const {
@@ -51,9 +52,8 @@ void NewBundle::write(const config::ServerList& list) const {
     os::make_folder((folder_ / file).parent_path());
     os::write_file(folder_ / file, bytes, os::kPrivateFile);
   }
-  if (authority_) {
-    write_certificates(folder_ / "tls", *authority_,
-                       config::find_server(list.servers, config_.name).value().host);
+  if (certificates_) {
+    write_certificates(folder_ / "tls", *certificates_);
   } else {
     settings::write_peer_key(folder_ / "peer.key", settings::read_peer_key(config_));
   }

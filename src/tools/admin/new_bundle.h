@@ -15,6 +15,10 @@ class NewBundle {
 
   /// Call it only with a list that is committed, since servers take each other's word for that.
   void write(const config::ServerList& list) const;
+  /// Of its certificate. Empty without TLS.
+  [[nodiscard]] std::string serial() const {
+    return certificates_ ? cluster::serial_of(certificates_->own.certificate) : "";
+  }
 
  private:
   [[nodiscard]] std::string settings_text(const config::ServerList& list) const;
@@ -23,7 +27,7 @@ class NewBundle {
   std::string model_text_;
   settings::ServerConfig config_;  ///< With the new name, and paths within the bundle.
   std::map<std::filesystem::path, Bytes> files_;
-  std::optional<cluster::CertifiedKey> authority_;
+  std::optional<cluster::PeerCertificates> certificates_;
 };
 
 }  // namespace kestrel::admin

@@ -94,15 +94,16 @@ auto call_broadcaster(const settings::ServerConfig& config, const Call& call) {
 /// log, and none is confirmed before enough of them hold it.
 void make_saved_change(const settings::ServerConfig& config, const std::function<void()>& commit) {
   const auto await_saved = [](PeerClient& server) {
-    server.ask(PeerRequest::kAwaitSaved, {}, kChangeTimeout);
+    return server.ask(PeerRequest::kAwaitSaved, {}, kChangeTimeout);
   };
-  call_broadcaster(config, await_saved);
+  const Bytes origin = call_broadcaster(config, await_saved);
   commit();
   try {
-    call_broadcaster(config, await_saved);
+    if (call_broadcaster(config, await_saved) == origin) return;
   } catch (const PeerError& error) {
     throw PeerError(std::string("the change has been made, but may yet be lost: ") + error.what());
   }
+  throw PeerError("the feed has been restored meanwhile, which may have undone the change: run this again");
 }
 
 /// Gives the table once it has the revision of `wanted`, by this change or by another. Only one offer of a

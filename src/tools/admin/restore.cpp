@@ -60,6 +60,13 @@ void require_current_key(const settings::ServerConfig& server, std::uint32_t cur
                   server.signing_key_file.string(), held, current));
 }
 
+void require_good_certificate(const settings::ServerConfig& server, const cluster::Serials& revoked) {
+  if (!server.tls || !exists(server.tls->certificate) || !revoked.contains(serial_in(*server.tls))) return;
+  throw InputError(
+      "this bundle's certificate is that of a server which the feed no longer has. Give every such bundle a "
+      "new one with `kestrel certify`");
+}
+
 std::string describe_loss(const std::optional<cluster::LogPosition>& log) {
   if (!log) return "gives up whatever its disk holds";
   return fmt::format("gives up lineage {}, which has reached version {}", log->branch, log->head);
@@ -158,7 +165,7 @@ SettledState Restoration::stop_and_salvage(Past past, const OperatorsWord& word)
       throw std::runtime_error(config_.servers[server].name + " has not read its disk. Run this again");
     stops_.push_back(statuses_[server]->stop);
   }
-  is_reunion_ = past == Past::kWhole;
+  is_reunion_ = off_.none();
   return settle(salvage_stopped(), past, word);
 }
 
@@ -297,16 +304,18 @@ Lineage Restoration::begin(SettledState& settled) {
   state.lineage = cluster::lineage_after(
       std::max({heard.lineage, state.lineage, highest_known(heard.key_serial)}), os::wall_now());
   state.servers = config_.servers_revision > 0 ? config::encode_server_list(config_.list()) : "";
+  require_good_certificate(config_, state.revoked);
   stage(state);
   hold_further_changes();
   if (!settled.unmarked_root.empty()) record_seats(settled.unmarked_root);
-  cluster::RestoreOrder order{{state.lineage, state.store.version()}, left_out_, {}, config_.list(), stops_};
+  cluster::RestoreOrder order{
+      {state.lineage, state.store.version()}, left_out_, {}, config_.list(), stops_, state.revoked};
   for (const std::size_t server : answering_) order.recipients.push_back(config_.servers[server].name);
   // If the others can go on alone, a permit on a stopped disk could only grow old.
   if (!majority_answers() && is_stopped_here()) {
     if (!own_disk_) own_disk_.emplace(config_.log_folder());
     order.recipients.push_back(config_.name);
-    keep_later_list(config_, order.servers);
+    keep_membership(config_, order.servers, order.revoked);
     start_lineage(config_, state, order.recipients);
   }
   deliver(order);

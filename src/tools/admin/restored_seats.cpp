@@ -138,7 +138,7 @@ std::string settle_seats(const settings::ServerConfig& config, const ChannelTabl
   change.grants = read_grants(word.seat_list, channels, latest->channels, past);
   if (!is_remembered) require_used_numbers(word, change.grants);
   require_confirmed_returns(known, change.grants, word.confirmed_returns);
-  own = seats::first_seat_state(change, os::wall_now());
+  own = seats::first_seat_state(change, os::wall_now(), known);
   if (!knows_all) count_as_used(own);
   keep_used_numbers(known, own);
   if (!change.encrypts) return "THE AIR IS CLEAR until you run `kestrel seats encrypt`.\n";

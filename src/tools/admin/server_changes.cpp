@@ -143,7 +143,7 @@ void ServerChange::check_size(const std::vector<settings::ServerAddress>& server
                   config::kFewestServers, config::kMostServers, list_.servers.size()));
 }
 
-void ServerChange::commit(std::vector<settings::ServerAddress> servers) {
+void ServerChange::commit(std::vector<settings::ServerAddress> servers, const std::string& serial) {
   check_size(servers);
   if (servers == list_.servers) return;
   const config::ServerList next{list_.revision + 1, std::move(servers)};
@@ -165,7 +165,7 @@ void ServerChange::commit(std::vector<settings::ServerAddress> servers) {
     for (std::size_t server = 0; server < statuses.size(); ++server) {
       const std::optional<cluster::MemberStatus>& status = statuses[server];
       if (!status) continue;
-      if (status->list == next || (steady && status->writes && links.change_servers(server, next)))
+      if (status->list == next || (steady && status->writes && links.change_servers(server, next, serial)))
         return true;
       if (status->list.revision >= next.revision)
         throw std::runtime_error("the servers have changed meanwhile: see `kestrel server list`");

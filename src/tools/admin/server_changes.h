@@ -15,8 +15,8 @@ class ServerChange {
 
   /// Commits those servers, who differ from the list's in one. If that one gives up an address, it first
   /// hands over its work. Throws InputError if nothing has been changed, and std::runtime_error if that is
-  /// unknown.
-  void commit(std::vector<settings::ServerAddress> servers);
+  /// unknown. `serial` is that of the certificate in any new bundle.
+  void commit(std::vector<settings::ServerAddress> servers, const std::string& serial = "");
   /// Returns once only the list's servers vote, and all of those have heard of it.
   void await_effect() const;
   /// Throws InputError if commit() would refuse so many or so few.

@@ -56,8 +56,10 @@ ttl = 1
 # sources = ["192.0.2.1", "192.0.2.2", "192.0.2.3"]
 # Unicast copies, for relays.
 # destinations = ["192.0.2.7:7701"]
-# With those, say so if terminals hear the group too. Publishing then goes on while no relay can be reached.
+# With those, say so if terminals hear the group too.
 # terminals_on_group = true
+# Publishing is refused while any destination fails, unless it is listed here.
+# optional = ["192.0.2.7:7701"]
 # A destination needs a relay that answers, or a witness behind it. Those listed here need neither,
 # and writes are acknowledged even if the way to them silently drops everything.
 # unwatched = ["192.0.2.7:7701"]

@@ -2,6 +2,7 @@
 
 #include "base/os/checked_file.h"
 #include "base/os/file.h"
+#include "server/cluster/certificate_notes.h"
 #include "server/cluster/log_folder.h"
 #include "tools/importer/row_lots.h"
 
@@ -46,7 +47,9 @@ void start_staged_lineage(const settings::ServerConfig& server, const cluster::R
   });
 }
 
-void keep_later_list(const settings::ServerConfig& server, const config::ServerList& list) {
+void keep_membership(const settings::ServerConfig& server, const config::ServerList& list,
+                     const std::set<std::string>& revoked) {
+  cluster::CertificateNotes().revoke(revoked).add_to(server.certificates_file());
   if (list.revision > config::read_server_list(server.server_list_file()).revision)
     config::write_server_list(server.server_list_file(), list);
 }

@@ -15,8 +15,10 @@ void start_lineage(const settings::ServerConfig& server, const checkpoint::Check
                    const std::vector<std::string>& recipients, const cluster::Predecessor& predecessor = {});
 /// The same with the checkpoint that a restore has staged.
 void start_staged_lineage(const settings::ServerConfig& server, const cluster::RestoreOrder& order);
-/// Call before either, so that the new log never begins with an earlier list of servers.
-void keep_later_list(const settings::ServerConfig& server, const config::ServerList& list);
+/// Call before either, so that the new log never begins with an earlier list of servers, or fewer
+/// revocations.
+void keep_membership(const settings::ServerConfig& server, const config::ServerList& list,
+                     const std::set<std::string>& revoked);
 
 /// The lineage whose start was cut short before it took effect, if any.
 std::optional<Lineage> unfinished_lineage(const settings::ServerConfig& server);

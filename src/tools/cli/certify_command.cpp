@@ -21,7 +21,7 @@ struct Certify {
 
   [[nodiscard]] int run() const {
     admin::check_unused(folder);
-    admin::write_certificates(folder, admin::read_authority(authority_folder), host);
+    admin::write_certificates(folder, admin::issue_certificate(authority_folder, {.host = host}));
     fmt::print("Wrote the TLS files for {} to {}\n", host, folder);
     return 0;
   }

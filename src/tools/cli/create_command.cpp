@@ -89,7 +89,8 @@ struct Create {
     const Market market = market_flags.read(air);
     market.check_mark(!word.root_file.empty());
     const ProgressBar bar("Building the pages");
-    std::future<void> ledger = std::async(std::launch::async, [&] { loads = market.build_loads(); });
+    std::future<void> ledger =
+        std::async(std::launch::async, [&] { loads = market.build_loads(!word.root_file.empty()); });
     store::ChannelStores store = market.build_store();
     ledger.get();
     return store;

@@ -25,6 +25,8 @@ void print_plan(const loader::LoadSummary& summary, Duration air_time) {
   print("to mark as dropped", summary.marked, true);
   print("to mark, but never to delete, as they may be another's", summary.spared, false);
   print("to delete", summary.deleted, true);
+  print("kept past their grace for others' values, as the source declares no grace_days", summary.overdue,
+        false);
   print("kept, as they are not this source's alone", summary.kept, false);
   print("passed over, as the feed lacks them", summary.unknown, false);
   fmt::print("{:>9} unchanged\nThat takes about {:.0f} s of air at this pace\n", summary.unchanged,

@@ -97,12 +97,14 @@ store::ChannelStores Market::build_store() const {
                              std::bind_front(&importer::RecordSet::row, &records), importer::on_all_cores());
 }
 
-loads::LoadState Market::build_loads() const {
+loads::LoadState Market::build_loads(bool is_rebuild) const {
   loads::LoadState loads;
   if (!source) return loads;
   loads.declare_first_source(source->name, importer::source_to_toml(*source));
+  const SeriesId lister =
+      is_export ? loads::kExportSeries : loads::Membership{.is_rebuilt = is_rebuild || has_feeds_schema}.id();
   loads.enter_first_records(records.size(), std::bind_front(&importer::RecordSet::row, &records),
-                            drop_mark_of(schema).value(), importer::on_all_cores(), is_export);
+                            drop_mark_of(schema).value(), importer::on_all_cores(), lister);
   return loads;
 }
 
@@ -132,6 +134,7 @@ Market MarketFlags::read(const broadcast::AirSettings& air) const {
   if (!channels.empty()) schema_json = with_channels(schema_json, channels);
   Market market{.schema = schema_from_json(schema_json), .keeps_marks = keeps_marks};
   market.names_mark_itself = names_mark_itself(market.schema, schema_json);
+  market.has_feeds_schema = drop_mark_of(market.schema).has_value();
   settings::check_channel_names(air, market.schema.channels);
   settings::check_room_for_channels(air, market.schema.channels);
   const importer::SavedOptions saved = importer::saved_in(market.schema);

@@ -16,13 +16,14 @@ struct Market {
   importer::RecordSet records;
   std::optional<importer::Source> source;  ///< That of the file, if there is one.
   bool is_export = false;                  ///< The file has a column that only a feed writes.
+  bool has_feeds_schema = false;           ///< So the file may be an export that has lost that column.
   bool names_mark_itself = false;          ///< The schema's file has that field, but no feed printed it.
   bool keeps_marks = false;  ///< The operator says that the dates in that column are a feed's marks.
 
   /// Throws InputError if a field of the user's own may have been taken for the mark of dropped keys.
   void check_mark(bool is_rebuild) const;
   [[nodiscard]] store::ChannelStores build_store() const;
-  [[nodiscard]] loads::LoadState build_loads() const;
+  [[nodiscard]] loads::LoadState build_loads(bool is_rebuild) const;
 };
 
 struct MarketFlags {

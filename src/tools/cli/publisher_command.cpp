@@ -45,9 +45,8 @@ struct PublisherTerms {
     some->delimiter(',')->allow_extra_args(false);
     app.add_flag("--all-fields", all_fields, "It may change every field, as a new one may")->excludes(some);
     app.add_option("--may-list", may_list, "true or false: whether it may list new keys, as a new one may");
-    auto* deadline =
-        app.add_option("--silence-deadline-ms", deadline_ms,
-                       "Answers name it once it has been silent this long, even if it only loads");
+    auto* deadline = app.add_option("--silence-deadline-ms", deadline_ms,
+                                    "Answers name it once it has been silent this long");
     deadline->check(CLI::Range(publishers::kLeastDeadlineMs, publishers::kMostDeadlineMs));
     auto* usual = app.add_flag("--default-deadline", default_deadline,
                                "30 s, or none while it has only run loads, as a new one has");

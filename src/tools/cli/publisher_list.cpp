@@ -28,9 +28,7 @@ std::string publisher_line(const publishers::Publisher& publisher) {
   std::vector<std::string> terms{
       prefixes.empty() ? "every key" : fmt::format("keys under {}", fmt::join(prefixes, ", ")),
       fields.empty() ? "every field" : fmt::format("fields {}", fmt::join(fields, ", ")),
-      publisher.occasional ? "occasional"
-                           : fmt::format("silent after {} ms{}", deadline_ms_of(publisher),
-                                         publisher.silence_deadline ? "" : ", unless it only loads")};
+      publisher.occasional ? "occasional" : fmt::format("silent after {} ms", deadline_ms_of(publisher))};
   if (!may_list) terms.emplace_back("lists no new key");
   if (publisher.credentials.size() > 1)
     terms.push_back(fmt::format("{} credentials", publisher.credentials.size()));

@@ -40,7 +40,10 @@ void check_others(const settings::ServerConfig& config, const cluster::Roster& r
                   const admin::Salvage& found) {
   std::optional<std::pair<std::string, cluster::LogPosition>> better;
   for (const auto& [name, seat, status] : roster.rows()) {
-    if (name == config.name) continue;
+    // An earlier run that was cut short has left this same state there, under a later lineage.
+    const bool has_this_state = status && status->restored && status->position &&
+                                status->position->head == found.state.store.version();
+    if (name == config.name || has_this_state) continue;
     const cluster::Checkpointed other = status ? status->traces.checkpointed : cluster::Checkpointed();
     if (other > cluster::Checkpointed{found.state.lineage, found.state.store.version()}) {
       throw InputError(

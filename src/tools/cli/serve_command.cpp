@@ -67,7 +67,7 @@ struct Serve {
       config.popularity_file.reset();
       malloc_trim(0);  // The new threads would not use what the old ones have freed.
       if (restored->servers.revision > listed.revision) listed = restored->servers;
-      admin::keep_later_list(config, listed);
+      admin::keep_membership(config, listed, restored->revoked);
       admin::start_staged_lineage(config, *restored);
       config.servers = listed.servers;
       std::erase_if(config.servers, [&](const settings::ServerAddress& server) {

@@ -91,7 +91,7 @@ struct ServerCommand {
     }
     change.check_size(servers);
     const admin::NewBundle files(file, bundle, name, servers, authority);
-    change.commit(std::move(servers));
+    change.commit(std::move(servers), files.serial());
     files.write(change.list());  // At once, since the others may need this server for a seed.
     change.await_effect();
     fmt::print("{} is at {}. Copy {} there and start it. The feed is not healthy until it votes.\n", name,

@@ -86,7 +86,7 @@ struct ListSources {
       const char* role = !source ? "invalid" : source->role == importer::Role::kLists ? "lists" : "updates";
       fmt::print("{:<24} {:<8} {:>9} {:>9} {:>10}\n", declared.name, declared.is_retired ? "retired" : role,
                  counts[number].listed, counts[number].marked,
-                 source ? std::to_string(source->grace_days) : "");
+                 source ? std::to_string(source->grace_days.value_or(importer::kUsualGraceDays)) : "");
     }
     const std::vector<loader::OldSeries> old = loader::old_series(view, flags.bundle());
     if (!old.empty()) fmt::print("\nKeys that `kestrel source apply --adopt` can give to a source:\n");

@@ -11,8 +11,9 @@ namespace kestrel::cli {
 
 void add_source_terms(CLI::App& app, drafting::SourceTerms& terms) {
   constexpr const char* kTerms = "What the source's files say about keys";
-  app.add_option("--grace-days", terms.grace_days,
-                 "How long a key that they drop stays, marked. By default 30")
+  app.add_option(
+         "--grace-days", terms.grace_days,
+         "How long a key that they drop stays, marked. By default 30, or for good if it has others' values")
       ->check(CLI::Range(0U, importer::kMostGraceDays))
       ->group(kTerms);
   app.add_option("--expires", terms.expires,

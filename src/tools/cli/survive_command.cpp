@@ -58,6 +58,20 @@ std::string verdict_on_loss(const cluster::MemberStatuses& statuses, cluster::Se
   return lines;
 }
 
+/// A survivor that has lost its log may have gone on alone, unless the others' log still runs.
+admin::Past past_of_survivors(admin::Restoration& restoration, cluster::ServerSet site) {
+  for (std::size_t server = 0; server < restoration.statuses().size(); ++server) {
+    const std::optional<cluster::MemberStatus>& status = restoration.statuses()[server];
+    const bool has_log = status->lineage != 0 && !cluster::has_damaged_log(status) &&
+                         (status->position || status->phase != cluster::Phase::kSurveyed);
+    if (!site[server] || has_log || restoration.can_commit()) continue;
+    fmt::print("{} has no sound log, so later updates may be lost, even if acknowledged.\n",
+               restoration.config().servers[server].name);
+    return admin::Past::kMayBeLost;
+  }
+  return admin::Past::kWhole;
+}
+
 /// Both commands begin a new lineage from the best log of the servers that answer.
 struct SiteCommand {
   std::filesystem::path file;
@@ -122,8 +136,12 @@ struct Reunite : SiteCommand {
     // After a restart, only its log's voters show that it went on alone.
     const bool voted_alone =
         own.voters.latest.any() && (own.voters.latest & ~site).none() && origin != cluster::kFirstLineage;
-    // A run that was cut short has given its order to this server, and not to every other.
+    // A run that was cut short has given its order to this server, and not to every other. Once that log has
+    // begun, only a majority is sure to have all of it.
+    const auto holders =
+        std::ranges::count_if(statuses, [&](const auto& each) { return each && each->lineage == origin; });
     const bool is_half_done =
+        (own.restored || std::cmp_greater_equal(holders, cluster::majority_of(statuses.size()))) &&
         origin != cluster::kFirstLineage && own.list.servers.size() == statuses.size() &&
         std::ranges::any_of(statuses, [&](const auto& each) {
           return each && each->lineage < origin && each->phase == cluster::Phase::kSurveyed;
@@ -138,7 +156,7 @@ struct Reunite : SiteCommand {
       if (!site[server] && (held > origin || (held == origin && !is_half_done)))
         throw InputError(name + " holds this history or a later one, so there is nothing to reunite");
     }
-    admin::SettledState settled = stop_log(restoration, admin::Past::kWhole);
+    admin::SettledState settled = stop_log(restoration, past_of_survivors(restoration, site));
     const std::optional<std::size_t> holder = cluster::best_log(statuses);
     if (!holder || statuses[*holder]->position->lineage != origin)
       throw InputError("this site has no sound log, so updates may be lost: see `kestrel recover`");

@@ -76,7 +76,7 @@ void ColumnProfile::add(const csv::TableRow& row) {
   }
   const bool is_time =
       times_ == filled_ &&
-      ((looks_like_nanoseconds(cell) && !reader_.times().has_formats()) || reader_.times().read(cell));
+      ((looks_like_nanoseconds(cell) && !reader_.times().has_formats()) || reader_.times().fits(cell));
   if (filled_++ == 0) first_ = {row.line, std::string(cell)};
   times_ += is_time ? 1 : 0;
   if (with_point_.holds() || with_comma_.holds()) add_number(cell, row.line);

@@ -340,7 +340,7 @@ DraftedSource draft_for_export(const importer::InputFile& file, const Schema& sc
 void SourceTerms::add_to(Source& source) const {
   if (!name.empty()) source.name = name;
   source.role = role.value_or(source.role);
-  source.grace_days = grace_days.value_or(source.grace_days);
+  if (grace_days) source.grace_days = grace_days;
   if (!expires.empty()) source.expires = source.labels()[source.column(expires)];
   if (deletes) source.deletes = {source.labels()[source.column(deletes->column)], deletes->cell};
 }
@@ -352,8 +352,10 @@ DraftedSource draft_source(const importer::InputFile& file, const Schema& schema
     SourceTerms kept = terms;
     // An export and a provider's file have no spellings in common.
     if (earlier != nullptr && is_export != importer::is_source_of_export(*earlier) &&
-        importer::layout_difference(file, *earlier))
-      kept.grace_days = terms.grace_days.value_or(std::exchange(earlier, nullptr)->grace_days);
+        importer::layout_difference(file, *earlier)) {
+      if (!kept.grace_days) kept.grace_days = earlier->grace_days;
+      earlier = nullptr;
+    }
     return is_export ? draft_for_export(file, schema, options, kept, earlier)
                      : SourceDrafter(file, schema, options, earlier).run(kept);
   } catch (const InputError& error) {

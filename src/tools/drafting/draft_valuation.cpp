@@ -183,7 +183,6 @@ PoundPrices study_columns(const importer::InputFile& file, const importer::Sourc
     }
     if (price.numbers.size() == priced) return;
     pounds.add(
-        row,
         currencies.empty() ? std::string_view(named) : csv::trimmed(currencies.front().reader.filled(row)),
         price.numbers.back());
   });

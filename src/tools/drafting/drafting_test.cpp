@@ -159,6 +159,7 @@ TEST_F(Draft, TakesNoRecordForARemark) {
   const std::string start = "symbol,bid,ask\nAAA,1,2\nBBB,3,4\n";
   EXPECT_EQ(drafted(start + "ABRpA,,\nOPEN,,\nSUM,7,8"), "AAA 1 2 / ABRpA   / BBB 3 4 / OPEN   / SUM 7 8");
   EXPECT_EQ(drafted(start + "EOF,,\n", {.footer_rows = 0}), "AAA 1 2 / BBB 3 4 / EOF  ");
+  EXPECT_THAT(drafted(start + "EOF,,", {.footer_rows = 0}), HasSubstr("its last row has no line break"));
   EXPECT_EQ(drafted("symbol,name,bid\nAAA,Alpha,1\nBBB,Beta,2\nEND,Endeavour,\n"),
             "AAA 'Alpha' 1 / BBB 'Beta' 2 / END 'Endeavour' ");
   EXPECT_EQ(drafted("name,bid\nAlpha Inc,1\nBeta Inc,2\nTotal SA,\n"),
@@ -438,7 +439,8 @@ TEST_F(Draft, LeavesMinusOneOpenWhereTheFileDoes) {
 
 TEST_F(Draft, TakesNoPenceForPounds) {
   const std::string header = "symbol,last,currency\n";
-  for (const char* rows : {"VOD,70.5,GBP\n", "VOD.L,70.5,GBP\nIBM,200,USD\n"})
+  for (const char* rows : {"VOD,70.5,GBP\n", "VOD.L,70.5,GBP\nIBM,200,USD\n", "VOD,70.5,GBP\nIBM,200,USD\n",
+                           "A,7.5,GBP\nB,3,GBP\nAZN,11800,GBP\n"})
     EXPECT_EQ(rules_for(header + rows), "") << rows;
   EXPECT_THAT(notes, HasSubstr("may be pence"));
   EXPECT_EQ(rules_for("symbol,Price (GBP)\nVOD.L,70.5\n"), "");
@@ -452,14 +454,25 @@ TEST_F(Draft, NorThoseOfPennyShares) {
   expect_failure("as pounds", [&] { EXPECT_EQ(rules, "") << "they are valued as pounds"; });
 }
 
+TEST_F(Draft, ProposesRulesForGilts) {
+  const std::string rules = rules_for("symbol,last,currency\nTR28,104.5,GBP\nTG35,68.2,GBP\n");
+  expect_failure("no rules", [&] { EXPECT_NE(rules, "") << "it has no rules"; });
+}
+
 TEST_F(Draft, AsksAboutAPriceThatLiesApartAndRepeatsOrIsAllNines) {
   const std::string start = "symbol,last\nA,70.5\nB,20\n";
-  for (const char* rows : {"C,-2\nD,-2\n", "C,-99\n", "C,9999\n", "C,12345\nD,12345\n"}) {
+  for (const char* rows : {"C,-2\nD,-2\n", "C,-99\n", "C,-99\nD,-98\n", "C,-2\n", "C,88888\n",
+                           "C,99998\nD,99997\nE,99997\n", "C,1000000\n", "C,9999\n", "C,12345\nD,12345\n"}) {
     EXPECT_EQ(rules_for(start + rows), "") << rows;
     EXPECT_THAT(notes, HasSubstr("may stand for no value"));
   }
-  for (const char* rows : {"C,70.5\n", "C,-2\nD,-2\nE,-0.5\n"})
+  for (const char* rows : {"C,70.5\n", "BRK.A,712345.5\nBRK/A,712345.5\n", "C,-2\nD,-2\nE,-0.5\n"})
     EXPECT_NE(rules_for(start + rows), "") << rows;
+}
+
+TEST_F(Draft, AsksAboutAMarkThatLooksLikeAPrice) {
+  const std::string rules = rules_for("symbol,last\nA,70.5\nB,20\nC,12345\n");
+  expect_failure("as a price", [&] { EXPECT_EQ(rules, "") << "it is valued as a price"; });
 }
 
 TEST_F(Draft, DeclaresTheDecimalsThatManyNumbersUse) {
@@ -492,19 +505,51 @@ TEST_F(Draft, KeepsAProvidersSpellingsForItsFilesAlone) {
 TEST_F(Draft, RefusesAFirstFileThatSaysThatItIsShort) {
   const std::string table = "symbol,bid\nAAA,1\nBBB,2\n";
   for (const char* line :
-       {"Record count: 3", "(1000 rows)", "Page 1 of 2", "Error: out of memory", "<html>Timeout</html>"}) {
+       {"Record count: 3", "(1000 rows)", "Page 1 of 2", "Showing 1 to 2 of 250 entries",
+        "Results 1-2 of 250", "Displaying 2 of 9 rows", "Error: out of memory", "<html>Timeout</html>"}) {
     EXPECT_THAT(drafted(table + line), HasSubstr("may be cut short")) << line;
     EXPECT_NO_THROW(draft_schema(saved(table + line), {.trusted = true}));
   }
-  for (const char* line :
-       {"Record count: 2", "Page 1 of 1", "Errors and omissions excepted", "Record date: 3 March 2025"})
+  for (const char* line : {"Record count: 2", "Page 1 of 1", "Showing 1 to 2 of 2 entries",
+                           "Errors and omissions excepted", "Record date: 3 March 2025"})
     EXPECT_EQ(drafted(table + line), "AAA 1 / BBB 2") << line;
 }
 
 TEST_F(Draft, TakesNoAverageForARecord) {
-  const std::string records = drafted("symbol,bid\nAAA,1.0\nBBB,2.0\nAVERAGE,1.5\n");
+  const std::string table = "symbol,bid\nAAA,1.0\nBBB,2.0\n";
+  for (const char* row :
+       {"AVERAGE,1.5\n", "TOTAL,3.0\n", "MEDIAN,1.5\n", "AVG,1.5\n", "SUM,3\n", "MAX,2.0\n"}) {
+    EXPECT_THAT(drafted(table + row), HasSubstr("--footer-rows")) << row;
+    EXPECT_EQ(drafted(table + row, {.footer_rows = 1}), "AAA 1.0 / BBB 2.0") << row;
+  }
+  EXPECT_THAT(drafted(table + "TOTAL,3.0\n", {.footer_rows = 0}), HasSubstr("TOTAL 3.0"));
+}
+
+TEST_F(Draft, NorOneUnderAnUnknownLabel) {
+  const std::string records = drafted("symbol,bid\nAAA,1.0\nBBB,2.0\nSNITT,1.5\n");
   expect_failure("a record",
-                 [&] { EXPECT_NE(records, "AAA 1.0 / AVERAGE 1.5 / BBB 2.0") << "it is a record"; });
+                 [&] { EXPECT_NE(records, "AAA 1.0 / BBB 2.0 / SNITT 1.5") << "it is a record"; });
+}
+
+TEST_F(Draft, RefusesNumbersThatASeparatorSplitsInEveryRow) {
+  for (const char* rows : {"A,1,250.00,\nB,2,310.50,\nC,11,999.00,\n", "A,164,65,\nB,291,60,\nC,5,10,\n"})
+    EXPECT_THAT(drafted(std::string("symbol,last,note\n") + rows), HasSubstr("may split")) << rows;
+  EXPECT_EQ(drafted("symbol,last,size\nA,1.5,250,\nB,2.5,310,\nC,3.5,9,\n"),
+            "A 1.5 250 / B 2.5 310 / C 3.5 9");
+}
+
+TEST_F(Draft, GuessesNoCenturyForALateYear) {
+  const std::string gilts = "symbol,due\nA,01/01/34\nB,01/01/70\n";
+  EXPECT_THAT(drafted(gilts, {.date_formats = {"%d/%m/%y"}}), HasSubstr("%20y"));
+  EXPECT_EQ(drafted(gilts, {.date_formats = {"%d/%m/%20y"}}),
+            "A 2019686400000000000 / B 3155760000000000000");
+  EXPECT_EQ(drafted(gilts, {.date_formats = {"%d/%m/%19y"}}), "A 2019686400000000000 / B 0");
+  EXPECT_EQ(
+      drafted("symbol,issued,due\nA,01/01/70,70-01-01\n", {.date_formats = {"%d/%m/%19y", "%20y-%m-%d"}}),
+      "A 0 3155760000000000000");
+  EXPECT_EQ(drafted("symbol,due\nA,01/01/55\n", {.date_formats = {"%d/%m/%19y"}}), "A 2682374400000000000");
+  EXPECT_EQ(drafted("symbol,due,size\nA,340101,850312\nB,,7\n", {.date_formats = {"%y%m%d"}}),
+            "A 2019686400000000000 850312 / B  7");
 }
 
 TEST_F(Draft, KeepsAnExportedTextThatLooksLikeAFormula) {

@@ -38,6 +38,14 @@ std::size_t filled_width(const StoredRow& row) {
                                   std::find_if(row.cells.rbegin(), row.cells.rend(), csv::is_filled));
 }
 
+/// Whether two neighbours could be one number, with a comma before its thousands or its decimals.
+bool may_have_split_number(const StoredRow& row) {
+  static const RE2 kNumber(R"([-$£€]*(\d{1,3},\d{3}\.\d+|\d+,\d{1,4}))");
+  return std::ranges::adjacent_find(row.cells, [](const std::string& one, const std::string& next) {
+           return RE2::FullMatch(one + "," + next, kNumber);
+         }) != row.cells.end();
+}
+
 TableStart guess_table_start(std::span<const StoredRow> rows, const importer::ImportOptions& options,
                              const Names& known_names) {
   if (options.header_line > 0U) {
@@ -86,6 +94,7 @@ class Outliner {
     const Names header = start.header ? top_[*start.header].cells : Names();
     name_columns(header, sample);
     const RemarkJudge judge(sample, outline_.names.size(), likely_key(known_names));
+    check_unsplit(header, sample, judge);
     TableBody body(header);
     for (const StoredRow& row : sample) {
       if (&row == sample.data() && start.header && judge.is_units(row)) {
@@ -136,6 +145,22 @@ class Outliner {
     if (!header.empty() && !given.empty())
       outline_.notes.push_back(fmt::format("Took {} for the header. If it is a record, give --header-line 0",
                                            in_quotes(csv::line_text(header))));
+  }
+
+  /// A later file's numbers are held against the feed's, but a first file has only its header.
+  void check_unsplit(const Names& header, std::span<const StoredRow> sample, const RemarkJudge& judge) const {
+    const auto is_split = [&](const StoredRow& row) {
+      return row.cells.size() > header.size() && may_have_split_number(row);
+    };
+    const auto is_whole = [&](const StoredRow& row) {
+      return judge.reads_like_record(row) && !judge.is_trailer(row, 0) && !is_split(row);
+    };
+    if (options_.trusted || header.empty() || rows_.separator() != ',' ||
+        std::ranges::none_of(sample, is_split) || std::ranges::any_of(sample, is_whole))
+      return;
+    throw InputError(
+        "its rows have more cells than its header, so a separator may split a number. If none does, give "
+        "--trust-file");
   }
 
   /// Empty columns at the end are none, unless the header names them.
@@ -210,6 +235,12 @@ class Outliner {
       while (end > 0 &&
              (judge.is_trailer(tail_[end - 1], records_ + end - 1) || judge.is_title(tail_[end - 1].view())))
         --end;
+      if (end > 1 && judge.may_be_summary(tail_[end - 1])) {
+        throw InputError(fmt::format(
+            "line {} has {}, which may sum up the records. Give --footer-rows with the number of rows at "
+            "the end that are no records, or 0",
+            tail_[end - 1].line, in_quotes(csv::line_text(tail_[end - 1].cells))));
+      }
     }
     while (end-- > 0) settle_first();
   }

@@ -3,8 +3,12 @@
 #include <re2/re2.h>
 
 #include <algorithm>
+#include <array>
+#include <cmath>
+#include <numeric>
 
 #include "tools/drafting/header.h"
+#include "tools/importer/number_cell.h"
 
 namespace kestrel::drafting {
 namespace {
@@ -21,11 +25,34 @@ bool is_label(std::string_view cell) {
   return RE2::FullMatch(std::string(cell), kLabel);
 }
 
+std::optional<double> number_in(std::string_view cell) {
+  std::optional<std::string> plain = importer::plain_amount(cell, '.');
+  if (!plain) plain = importer::plain_amount(cell, ',');
+  return plain ? std::optional(std::strtod(plain->c_str(), nullptr)) : std::nullopt;
+}
+
+/// Whether its number is about the sum, the mean, the least or the greatest of those above it.
+bool sums_up(const csv::StoredRow& last, std::span<const csv::StoredRow> rows, std::size_t column) {
+  const std::optional<double> own = number_in(last.cell(column));
+  std::vector<double> above;
+  for (const csv::StoredRow& row : rows) {
+    if (const auto number = number_in(row.cell(column)); number && row.line < last.line)
+      above.push_back(*number);
+  }
+  if (!own || above.size() < 2) return false;
+  const double sum = std::reduce(above.begin(), above.end());
+  return std::ranges::any_of(
+      std::array{sum, sum / static_cast<double>(above.size()), std::ranges::min(above),
+                 std::ranges::max(above)},
+      [&](double summary) { return std::abs(summary - *own) <= 0.005 * std::abs(summary); });
+}
+
 }  // namespace
 
 bool tells_of_short_file(const std::string& line, std::uint64_t records) {
   static const RE2 kError(R"((?i)(error|fatal|exception)[:!].*|<(html|!doctype).*|.*limit exceeded.*)");
-  static const RE2 kPart(R"((?i)(?:page|showing) (\d+) ?(?:of|/) ?(\d+))");
+  static const RE2 kPart(
+      R"((?i)(?:page|showing|displaying|results|rows|records|items)(?: \pL+)?:? (?:\d+ ?(?:to|-|–) ?)?(\d+) ?(?:of|/) ?(\d+)(?: \pL+)*\.?)");
   static const RE2 kCountLast(
       R"((?i)(?:total |number of )?(?:record|row)s?(?: count| in file)?[:=, ]+(\d+))");
   static const RE2 kCountFirst(R"((?i)\(?(\d+) (?:records|rows)(?: affected.*)?\)?)");
@@ -40,7 +67,7 @@ bool tells_of_short_file(const std::string& line, std::uint64_t records) {
 }
 
 RemarkJudge::RemarkJudge(std::span<const csv::StoredRow> sample, std::size_t width, std::size_t key)
-    : key_(key) {
+    : sample_(sample), key_(key) {
   std::vector<const csv::StoredRow*> full;
   for (const csv::StoredRow& row : sample) {
     if (row.after_blank && full.size() > 1) break;  // Another table may follow.
@@ -104,6 +131,19 @@ bool RemarkJudge::is_trailer(const csv::StoredRow& row, std::uint64_t records) c
   // A record that was cut short must stay a bad row.
   return has_gap && is_unlike_column(row.cell(key_), key_) &&
          (!has_width(row) || !reads_like_record(row) || is_title(row.view()));
+}
+
+bool RemarkJudge::may_be_summary(const csv::StoredRow& row) const {
+  static const RE2 kLabel(
+      "(?i)(grand|sub)?[ "
+      "_-]?totals?|summe|gesamt|average|mean|median|minimum|maximum|count|(sum|avg|min|max)");
+  std::string ticker;
+  if (!RE2::FullMatch(std::string(row.cell(key_)), kLabel, nullptr, &ticker)) return false;
+  if (ticker.empty() || row.line > sample_.back().line) return true;
+  for (std::size_t column = 0; column < habits_.size(); ++column) {
+    if (sums_up(row, sample_, column)) return true;
+  }
+  return false;
 }
 
 bool RemarkJudge::reads_like_record(const csv::StoredRow& row) const {

@@ -56,8 +56,10 @@ struct DeleteMark {
 struct Source {
   std::string name;
   Role role = Role::kLists;
-  std::uint32_t grace_days = kUsualGraceDays;  ///< How long a dropped key stays marked. 0 deletes it at once.
-  std::string expires;                         ///< The header of a column that fills a timestamp field.
+  /// How long a dropped key stays marked. Unless it is declared, no absence deletes values that the source's
+  /// files could not bring back.
+  std::optional<std::uint32_t> grace_days;
+  std::string expires;  ///< The header of a column that fills a timestamp field.
   std::optional<DeleteMark> deletes;
   SourceKey key;
   RepeatedKeys repeated_keys = RepeatedKeys::kRefuse;

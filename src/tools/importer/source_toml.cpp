@@ -53,8 +53,8 @@ SourceColumn parse_column(const SettingsTable& table) {
 void parse_terms(const SettingsTable& table, Source& source) {
   source.name = table.text("name");
   source.role = static_cast<Role>(choice_of(table, "role", role_words()));
-  source.grace_days =
-      static_cast<std::uint32_t>(table.integer("grace_days", 0, kMostGraceDays, kUsualGraceDays));
+  if (table.has("grace_days"))
+    source.grace_days = static_cast<std::uint32_t>(table.integer("grace_days", 0, kMostGraceDays));
   source.expires = table.text("expires", "");
   if (table.has("deletes")) {
     const SettingsTable deletes = table.table("deletes");
@@ -138,7 +138,7 @@ std::string column_to_toml(const SourceColumn& column) {
 void print_terms(const Source& source, TomlMembers& out) {
   out.always("name", toml_value(source.name));
   out.always("role", toml_value(role_words()[static_cast<std::size_t>(source.role)]));
-  out.always("grace_days", source.grace_days);
+  if (source.grace_days) out.always("grace_days", *source.grace_days);
   out.text("expires", source.expires);
   if (source.deletes) {
     out.always("deletes", fmt::format("{{ column = {}, cell = {} }}", toml_value(source.deletes->column),

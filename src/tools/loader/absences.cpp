@@ -32,7 +32,11 @@ Absences::Absences(loads::SourceNumber source, std::span<const std::string_view>
     for (const std::string_view prefix : other.prefixes) {
       if (is_used(prefix)) prefixes_.try_emplace(prefix);
       if (is_used(prefix) || (!other.may_list && was_used(prefix))) continue;
-      const bool is_own_range = is_provider && !std::ranges::binary_search(of_source, prefix);
+      const auto is_used_around = [&](const std::string& own) {
+        return !own.empty() && prefix.starts_with(own) && is_used(own);
+      };
+      const bool is_own_range = is_provider && std::ranges::none_of(feed.prefixes, is_used_around) &&
+                                !std::ranges::binary_search(of_source, prefix);
       Absence& absence = prefixes_[prefix];
       absence = std::max(absence, is_own_range ? Absence::kForeign : Absence::kDoubtful);
     }
@@ -45,8 +49,10 @@ Absence Absences::of(std::string_view key) const {
     if (const auto found = prefixes_.find(prefix); found != prefixes_.end())
       absence = std::max(absence, std::optional(found->second));
   }
-  if (!feed_.membership(key, source_).value_or(loads::Membership()).is_spared)
-    return absence.value_or(Absence::kDelisted);
+  const loads::Membership member = feed_.membership(key, source_).value_or(loads::Membership());
+  if (!member.is_spared)
+    return std::max(absence.value_or(Absence::kDelisted),
+                    member.is_rebuilt ? Absence::kDoubtful : Absence::kDelisted);
   return absence == Absence::kDelisted ? Absence::kDoubtful : Absence::kForeign;
 }
 

@@ -27,8 +27,8 @@ class Absences {
   std::map<std::string_view, Absence> prefixes_;
 };
 
-/// The file's first key under each prefix of another publisher, in order. A load lists these even if they are
-/// unchanged, so that the ledger shows that its source uses the prefix.
+/// The file's first key under each prefix of another publisher, in order. They show the ledger that its
+/// source uses the prefix.
 std::vector<std::string_view> first_keys_under_prefixes(std::span<const std::string_view> in_file,
                                                         const FeedView& feed);
 

@@ -7,10 +7,15 @@
 namespace kestrel::loader {
 namespace {
 
+std::string ending_source(const std::string& name, const std::string& more = "") {
+  return closes_source(name, "below = ['End']\n" + more);
+}
+std::string file_of(const std::string& keys) { return closes_of(keys) + "End\n"; }
+
 /// With no grace, a key that is taken for delisted is deleted at once.
 struct FirstFile : testing::Test {
   explicit FirstFile(SeriesId owner = loads::Membership().id()) {
-    feed.declare(closes_source("main", "grace_days = 0"));
+    feed.declare(ending_source("main", "grace_days = 0"));
     const std::vector<std::string> keys{"EQ:AA", "EQ:BB", "FX:A"};
     for (const std::string& key : keys) feed.commit({{"HSET", key, "close", "1"}});
     feed.give_to_series({owner}, keys);
@@ -18,11 +23,11 @@ struct FirstFile : testing::Test {
 
   /// The keys after a roll, and after another a year later.
   std::string after_rolls(const std::string& keys) {
-    feed.roll(closes_of(keys), "main");
-    EXPECT_EQ(feed.prepare(closes_of(keys), "main", {.replace = true}).plan.size(), 0);
+    feed.roll(file_of(keys), "main");
+    EXPECT_EQ(feed.prepare(file_of(keys), "main", {.replace = true}).plan.size(), 0);
     feed.pass_days(365);
     feed.restart();
-    feed.roll(closes_of(keys), "main");
+    feed.roll(file_of(keys), "main");
     return feed.listing();
   }
 
@@ -31,7 +36,7 @@ struct FirstFile : testing::Test {
 
 TEST_F(FirstFile, KeysUnderAnotherProvidersPrefixStayEvenOnceItIsGone) {
   feed.others = {{{"EQ:"}}, {{"FX:"}}};
-  EXPECT_EQ(feed.load(closes_of("EQ:AA"), "main", {true, 50, true}).kept.count, 1);
+  EXPECT_EQ(feed.load(file_of("EQ:AA"), "main", {true, 50, true}).kept.count, 1);
   EXPECT_EQ(feed.listing(), "EQ:AA FX:A");
   feed.others.clear();
   EXPECT_EQ(after_rolls("EQ:AA"), "EQ:AA FX:A");
@@ -43,7 +48,7 @@ TEST_F(FirstFile, ThatProviderMayRollThemThroughTheSameSource) {
   const auto night = [&](const std::string& rates) {
     feed.account = {};
     feed.others = {{{"FX:"}}};
-    feed.roll(closes_of("EQ:AA"));
+    feed.roll(file_of("EQ:AA"));
     feed.account.key_prefixes = {"FX:"};
     feed.others.clear();
     return after_rolls(rates);
@@ -53,14 +58,14 @@ TEST_F(FirstFile, ThatProviderMayRollThemThroughTheSameSource) {
 }
 
 TEST_F(FirstFile, OrThroughItsOwnWhicheverRollsFirst) {
-  feed.declare(closes_source("rates"));
+  feed.declare(ending_source("rates"));
   for (const bool is_released : {false, true}) {
     feed.commit({{"HDEL", "FX:A", "dropped_on"}});
     feed.give_to_series({loads::Membership().id()}, {"FX:A"});
     feed.others = {{{"FX:"}}};
-    if (is_released) feed.roll(closes_of("EQ:AA"), "main");
-    feed.roll(closes_of("FX:A"), "rates");
-    feed.roll(closes_of(""), "rates");
+    if (is_released) feed.roll(file_of("EQ:AA"), "main");
+    feed.roll(file_of("FX:A"), "rates");
+    feed.roll(file_of(""), "rates");
     EXPECT_EQ(after_rolls("EQ:AA"), "EQ:AA FX:A*") << is_released;
   }
 }
@@ -68,13 +73,13 @@ TEST_F(FirstFile, OrThroughItsOwnWhicheverRollsFirst) {
 TEST_F(FirstFile, ALimitedLoaderMarksWhatItListedUnderAStreamsPrefix) {
   feed.account.key_prefixes = {"EQ:"};
   feed.others = {{{"EQ:B"}}, {{"EQ:C"}}};
-  feed.roll(closes_of("EQ:AA EQ:BB EQ:CC"));
+  feed.roll(file_of("EQ:AA EQ:BB EQ:CC"));
   EXPECT_EQ(after_rolls("EQ:AA"), "EQ:AA EQ:BB* EQ:CC* FX:A");
 }
 
 TEST_F(FirstFile, TheyAreOnlyMarkedIfItMayNoLongerListKeys) {
   feed.others = {{{"FX:"}, false}};
-  feed.roll(closes_of("EQ:AA"));
+  feed.roll(file_of("EQ:AA"));
   feed.others.clear();
   feed.pass_days(1);
   feed.commit({{"HSET", "FX:A", "bid", "1"}});
@@ -88,8 +93,8 @@ TEST_F(FirstFile, TheyAreOnlyMarkedByARetirement) {
   feed.others = {{{"FX:"}}};
   feed.send(plan_retirement(0, feed.view()));
   feed.others.clear();
-  feed.declare(closes_source("next"));
-  feed.roll(closes_of("EQ:AA"));
+  feed.declare(ending_source("next"));
+  feed.roll(file_of("EQ:AA"));
   EXPECT_EQ(feed.listing(), "EQ:AA FX:A*");
 }
 
@@ -105,12 +110,24 @@ TEST_F(FirstFile, SoIsOneThatIsItsOnlyPrefix) {
 
 TEST_F(FirstFile, SoIsOneThatAnUnchangedLaterFileHad) {
   feed.others = {{{"FX:"}}, {{"EQ:B"}, false}};
-  EXPECT_EQ(feed.roll(closes_of("EQ:AA EQ:BB FX:A")).unchanged, 3);
+  EXPECT_EQ(feed.roll(file_of("EQ:AA EQ:BB FX:A")).unchanged, 3);
   EXPECT_EQ(after_rolls("EQ:AA"), "EQ:AA FX:A*");
 }
 
 TEST_F(FirstFile, SoIsOneWhoseStreamWasAddedAfterTheLastLoad) {
-  feed.roll(closes_of("EQ:AA EQ:BB"));
+  feed.roll(file_of("EQ:AA EQ:BB"));
+  feed.others = {{{"EQ:B"}}};
+  EXPECT_EQ(after_rolls("EQ:AA"), "EQ:AA EQ:BB*");
+}
+
+TEST_F(FirstFile, AlsoIfTheLoaderIsLimited) {
+  feed.account.key_prefixes = {"EQ:"};
+  feed.roll(file_of("EQ:AA EQ:BB"));
+  feed.others = {{{"EQ:B"}}};
+  EXPECT_EQ(after_rolls("EQ:AA"), "EQ:AA EQ:BB* FX:A");
+}
+
+TEST_F(FirstFile, AlsoIfNoLoadHasHadIt) {
   feed.others = {{{"EQ:B"}}};
   const std::string keys = after_rolls("EQ:AA");
   ASSERT_TRUE(feed.has("EQ:BB"));
@@ -122,7 +139,7 @@ struct RebuiltFeed : FirstFile {
 };
 
 TEST_F(RebuiltFeed, MarksTheKeysThatNoFileHasListedAndDeletesNone) {
-  EXPECT_EQ(objection_to([&] { feed.load(closes_of("EQ:AA"), "", {.replace = true}); }),
+  EXPECT_EQ(objection_to([&] { feed.load(file_of("EQ:AA"), "", {.replace = true}); }),
             Objection::kTooManyDrops);
   EXPECT_EQ(after_rolls("EQ:AA"), "EQ:AA EQ:BB* FX:A*");
   feed.commit({{"HDEL", "FX:A", "dropped_on"}});
@@ -130,8 +147,8 @@ TEST_F(RebuiltFeed, MarksTheKeysThatNoFileHasListedAndDeletesNone) {
 }
 
 TEST_F(RebuiltFeed, LeavesAKeyToTheSourceThatLoadedIt) {
-  feed.declare(closes_source("rates"));
-  feed.load(closes_of("FX:A"), "rates");
+  feed.declare(ending_source("rates"));
+  feed.load(file_of("FX:A"), "rates");
   EXPECT_EQ(after_rolls("EQ:AA EQ:BB"), "EQ:AA EQ:BB FX:A");
 }
 
@@ -146,12 +163,12 @@ TEST_F(RebuiltFeed, OnlyMarksOneThatARowNamesAsDeleted) {
 }
 
 TEST_F(RebuiltFeed, GivesItsKeysToASourceThatAdoptsThem) {
-  feed.declare(closes_source("main", "grace_days = 0"), {"export"});
+  feed.declare(ending_source("main", "grace_days = 0"), {"export"});
   EXPECT_EQ(after_rolls("EQ:AA"), "EQ:AA");
 }
 
 TEST_F(RebuiltFeed, TakesNoLoadOfAnExportForAListing) {
-  feed.roll(closes_of("EQ:AA FX:A"));
+  feed.roll(file_of("EQ:AA FX:A"));
   feed.declare(R"(name = "copy"
       key = { columns = ["symbol"] }
       columns = [{ header = "symbol" }, { header = "dropped_on", field = "dropped_on" }])");

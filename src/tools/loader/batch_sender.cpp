@@ -13,6 +13,7 @@ namespace {
 /// About one version's worth, so that live updates never wait long behind a batch.
 constexpr Duration kAirTimeOfBatch = std::chrono::milliseconds(25);
 constexpr std::size_t kMostBatchBytes = 512 * std::size_t{1024};
+constexpr std::size_t kMostShareBytes = 64 * std::size_t{1024};
 /// A feed that is too busy for one large batch may still take small ones.
 constexpr unsigned kMostTriesAtOnce = 3;
 
@@ -119,6 +120,19 @@ bool send_at_once(FeedLink& link, const Shipment& shipment) {
     throw;
   }
   return true;
+}
+
+void send_shares(FeedLink& link, const Shipment& shipment) {
+  BatchNumbers numbers;
+  const std::vector<std::size_t>& shared = shipment.plan.shared;
+  for (auto next = shared.begin(); next != shared.end();) {
+    BatchText text(shipment.schema, shipment.file, shipment.plan);
+    while (next != shared.end() && text.has_room(kMostShareBytes)) text.add_share(*next++);
+    const auto [commands, count] = std::move(text).finish();
+    numbers.open(link);
+    link.send(numbers.next_batch(commands),
+              [count = count](ReplyReader& replies) { read_batch_replies(replies, count); });
+  }
 }
 
 void send_in_parts(FeedLink& link, const Shipment& shipment, double air_bytes_per_second,

@@ -25,4 +25,7 @@ bool send_at_once(FeedLink& link, const Shipment& shipment);
 void send_in_parts(FeedLink& link, const Shipment& shipment, double air_bytes_per_second,
                    const std::function<void(std::size_t)>& on_progress);
 
+/// Sends the plan's `shared`, once its steps have committed.
+void send_shares(FeedLink& link, const Shipment& shipment);
+
 }  // namespace kestrel::loader

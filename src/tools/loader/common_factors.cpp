@@ -9,6 +9,7 @@
 #include "base/record/text.h"
 #include "tools/importer/record_maker.h"
 #include "tools/loader/load_plan.h"
+#include "tools/loader/strayed_prices.h"
 
 namespace kestrel::loader {
 namespace {
@@ -42,24 +43,26 @@ void CommonFactors::add(std::size_t index, FieldIndex field, const Value& live, 
   const auto* before = std::get_if<std::int64_t>(&live);
   const auto* after = std::get_if<std::int64_t>(&given);
   if (before == nullptr || after == nullptr || *before == 0 || *after == 0) return;
-  // An even sample of a large file bounds the memory.
+  // An even sample of a large file bounds the memory. It keeps neighbours together.
   constexpr std::size_t kSample = 65'536;
-  if (index % (file_.records.size() / kSample + 1) != 0) return;
+  if (file_.records.line(index) / 64 % (file_.records.size() / kSample + 1) != 0) return;
   if (const auto found = columns_.find(field); found != columns_.end())
     found->second.push_back({index, *before, *after});
 }
 
-bool CommonFactors::is_common(std::span<const Change> changes, const Change& median) {
+bool CommonFactors::is_common(std::span<const PriceChange> changes, const PriceChange& median) {
   const auto is_beyond = [factor = median.factor()](double move) {
     return factor > move || factor < 1 / move;
   };
   if (!is_beyond(kEvenMove)) return false;
   const bool is_far = is_beyond(kMarketsMove);
-  const auto rounding = [](const Change& change) { return 1 / std::abs(static_cast<double>(change.given)); };
+  const auto rounding = [](const PriceChange& change) {
+    return 1 / std::abs(static_cast<double>(change.given));
+  };
   std::size_t judged = 0;
   std::size_t alike = 0;
   std::set<std::int64_t> prices;
-  for (const Change& change : changes) {
+  for (const PriceChange& change : changes) {
     if (!is_far && rounding(change) > 1 / kLeastExactPrice) continue;
     ++judged;
     const double apart = change.factor() / median.factor();
@@ -76,10 +79,20 @@ bool CommonFactors::is_common(std::span<const Change> changes, const Change& med
 void CommonFactors::check() {
   for (auto& [index, changes] : columns_) {
     if (changes.empty()) continue;
-    const auto median = changes.begin() + std::ssize(changes) / 2;
-    std::ranges::nth_element(changes, median, {}, &Change::factor);
-    if (!is_common(changes, *median)) continue;
     const Field& field = schema_.fields[index];
+    std::ranges::sort(changes, {},
+                      [&](const PriceChange& change) { return file_.records.line(change.index); });
+    if (have_strayed(changes)) {
+      throw LoadRefused(
+          Objection::kUnsteady,
+          fmt::format(
+              "many values of {} are far from the feed's, and like those of other keys, so that column may "
+              "have been shifted or sorted alone. If they are right, give --trust-file",
+              in_quotes(field.name)));
+    }
+    const auto median = changes.begin() + std::ssize(changes) / 2;
+    std::ranges::nth_element(changes, median, {}, &PriceChange::factor);
+    if (!is_common(changes, *median)) continue;
     throw LoadRefused(
         Objection::kOtherUnit,
         fmt::format(

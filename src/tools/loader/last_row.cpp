@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/csv/column_name.h"
 #include "base/record/text.h"
 #include "tools/loader/load_plan.h"
 
@@ -14,6 +15,8 @@ namespace {
 
 /// Fewer records show nothing that is usual in their file.
 constexpr std::size_t kRecordsThatShowAHabit = 10;
+/// A column of ratings or sectors has fewer.
+constexpr std::size_t kTextsThatShowNames = 256;
 
 bool has_lost_a_digit(const Value& live, const Value& given) {
   const auto* before = std::get_if<std::int64_t>(&live);
@@ -24,6 +27,16 @@ bool has_lost_a_digit(const Value& live, const Value& given) {
 bool is_written_as_label(const Value& value) {
   const auto* text = std::get_if<std::string>(&value);
   return text != nullptr && (text->starts_with('#') || text->starts_with('*') || text->ends_with(':'));
+}
+
+/// Whether no part of three letters is in both.
+bool are_unrelated(const Value& live, const Value& given) {
+  const std::string before = csv::folded_name(std::get<std::string>(live));
+  const std::string after = csv::folded_name(std::get<std::string>(given));
+  for (std::size_t at = 0; at + 3 <= before.size(); ++at) {
+    if (after.find(std::string_view(before).substr(at, 3)) != std::string::npos) return false;
+  }
+  return true;
 }
 
 /// A count may take in the header and its own line.
@@ -42,12 +55,32 @@ LastRow::LastRow(const Schema& schema, const importer::FileRecords& file)
   }
 }
 
+void LastRow::note_if_replaced(std::size_t index, const Row& row, const Row& live) {
+  bool had_number = false;
+  for (std::size_t at = 0; at < columns_.size(); ++at) {
+    const auto* before = std::get_if<std::int64_t>(&live[at]);
+    const auto* after = std::get_if<std::int64_t>(&row[file_.fields[at]]);
+    if (before == nullptr || *before == 0) continue;
+    had_number = true;
+    if (after != nullptr && *after != 0 &&
+        std::abs(std::log(std::abs(static_cast<double>(*after) / static_cast<double>(*before)))) < 1)
+      return;
+  }
+  for (std::size_t at = 0; had_number && at < columns_.size(); ++at) {
+    const Value& given = row[file_.fields[at]];
+    if (std::holds_alternative<std::string>(live[at]) && has_value(given) && live[at] != given &&
+        are_unrelated(live[at], given))
+      columns_[at].replaced = index;
+  }
+}
+
 void LastRow::add(std::size_t index, const std::optional<Row>& live) {
+  const Row row = file_.records.row(index);
+  if (live) note_if_replaced(index, row, *live);
   if (index == index_) {
     live_ = live;
     return;
   }
-  const Row row = file_.records.row(index);
   for (std::size_t at = 0; at < columns_.size(); ++at) {
     Column& column = columns_[at];
     const Value& given = row[file_.fields[at]];
@@ -59,6 +92,9 @@ void LastRow::add(std::size_t index, const std::optional<Row>& live) {
       if (live && has_value((*live)[at]) && !is_written_as_label((*live)[at])) column.new_label = index;
     }
     if (const auto* number = std::get_if<std::int64_t>(&given)) column.sum += static_cast<double>(*number);
+    if (const auto* text = std::get_if<std::string>(&given);
+        text != nullptr && column.texts.size() < kTextsThatShowNames)
+      column.texts.insert(*text);
     if (given == column.latest) continue;
     column.latest = given;
     ++column.runs;
@@ -112,11 +148,14 @@ bool LastRow::is_cut() const {
 
 void LastRow::check() const {
   for (const Column& column : columns_) {
-    if (!column.new_label || column.labels > 1 || 10 * column.changed >= file_.records.size()) continue;
+    std::optional<std::size_t> heading = column.labels > 1 ? std::nullopt : column.new_label;
+    if (!heading && column.texts.size() >= std::min(kTextsThatShowNames, file_.records.size() / 2))
+      heading = column.replaced;
+    if (!heading || 10 * column.changed >= file_.records.size()) continue;
     throw LoadRefused(
         Objection::kRemark,
         fmt::format("line {} may be a heading, and would overwrite {}. If it is right, give --trust-file",
-                    file_.records.line(*column.new_label), in_quotes(file_.records.key(*column.new_label))));
+                    file_.records.line(*heading), in_quotes(file_.records.key(*heading))));
   }
   if (file_.records.size() == 0 || (!is_trailer() && !is_cut())) return;
   throw LoadRefused(

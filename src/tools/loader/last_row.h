@@ -1,6 +1,8 @@
 // Judges a file's last record, which may be a trailer that fits every column, or may have been cut.
 #pragma once
 
+#include <set>
+
 #include "tools/importer/source_reader.h"
 
 namespace kestrel::loader {
@@ -24,11 +26,14 @@ class LastRow {
     std::size_t shrunk = 0;
     std::size_t labels = 0;
     std::optional<std::size_t> new_label;  ///< A record that has one in place of the feed's other text.
+    std::optional<std::size_t> replaced;   ///< One with quite another text, and no number near the feed's.
+    std::set<std::string> texts;           ///< The first that differ.
     double sum = 0;
     Value latest;
     std::size_t runs = 0;  ///< Of equal values. Names and prices have about one for each record.
   };
 
+  void note_if_replaced(std::size_t index, const Row& row, const Row& live);
   [[nodiscard]] bool is_trailer() const;
   [[nodiscard]] bool is_cut() const;
 

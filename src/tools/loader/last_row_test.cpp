@@ -39,8 +39,15 @@ TEST_F(FilesEnd, ATrailerNeitherOverwritesARecordNorBecomesOne) {
 }
 
 TEST_F(FilesEnd, NorDoesAHeadingThatReadsLikeAName) {
-  const auto objection = ending_with("T,Most active,5,7\n");
-  expect_failure("overwrites", [&] { EXPECT_TRUE(objection) << "it overwrites the record"; });
+  for (const std::string rows :
+       {"T,Most active,5,7", "T,Most active,5,7\nU,You,5,7", "END,OF PART,,\nU,You,5,7"})
+    EXPECT_EQ(ending_with(rows + "\n"), Objection::kRemark) << rows;
+  EXPECT_EQ(ending_with("T,Upsilon,810,90000\nU,You,5,7\n"), std::nullopt);
+}
+
+TEST_F(FilesEnd, NorDoesOneUnderANewKey) {
+  const auto objection = ending_with("TOP,Most active,5,7\n");
+  expect_failure("a record", [&] { EXPECT_TRUE(objection) << "it becomes a record"; });
 }
 
 TEST_F(FilesEnd, ARecordMayBeRenamedOrNewOrHaveNoPrice) {
@@ -55,6 +62,13 @@ TEST_F(FilesEnd, NeitherAStatusNorARowsNumberIsASign) {
   feed.load(text + "Z,Active,,21\n");
   feed.load(text + "Z,Active,7,21\n");
   EXPECT_EQ(feed.load(text + "Z,Halted,,21\n").changed.count, 1);
+}
+
+TEST_F(FilesEnd, NorIsANewRatingOnADayWithNoPrice) {
+  std::string rows;
+  for (int row = 0; row < 30; ++row) rows += fmt::format("S{0},Baa{1},5{0},\n", row, 1 + row % 3);
+  feed.load("Symbol,Name,Close,Lot\nR,Aaa,90,\n" + rows);
+  EXPECT_EQ(feed.load("Symbol,Name,Close,Lot\nR,B+,,\n" + rows).changed.count, 1);
 }
 
 TEST_F(FilesEnd, AWholeNumberThatWasCutIsNotStored) {

@@ -72,7 +72,15 @@ void attempt(LiveFeed& feed, const Job& job, std::vector<ListedLoad> unfinished,
   LoadMarks marks(job.title, kinds.front(), std::move(unfinished));
   marks.cover(view.schema, job.file, plan);
   holder.reset();
-  send_plan(feed.link(), {view.schema, job.file, plan, marks, job.turns, numbers}, pace, sending);
+  const Shipment shipment{view.schema, job.file, plan, marks, job.turns, numbers};
+  send_plan(feed.link(), shipment, pace, sending);
+  try {
+    send_shares(feed.link(), shipment);
+  } catch (const InputError& error) {
+    sending.on_note(
+        fmt::format("The load is done, but the ledger will learn of some of its keys only from the next: {}",
+                    error.what()));
+  }
 }
 
 bool outdates_plan(const Refusal& refusal) {

@@ -84,6 +84,10 @@ void BatchText::claim(SourceClaim::Kind kind, std::string_view source, std::stri
   claimed_bytes_ += key.size();
 }
 
+void BatchText::add_share(std::size_t index) {
+  claim(SourceClaim::Kind::kShare, plan_.source, file_.records.key(index));
+}
+
 void BatchText::add_declaration() {
   if (plan_.declaration.empty()) return;
   std::vector<std::string_view> words{"KESTREL.LOAD"};

@@ -51,6 +51,7 @@ struct LoadSummary {
   Keys marked;
   Keys spared;  ///< They are marked too, but may be somebody else's.
   Keys deleted;
+  Keys overdue;  ///< Their grace has ended, but they have values that no file of the source could bring back.
   Keys kept;     ///< The source gives them up or names them as deleted, but they are not its own alone.
   Keys unknown;  ///< The feed lacks them, and the source may not list them.
   std::size_t unchanged = 0;
@@ -79,6 +80,9 @@ struct LoadPlan {
       declaration;  ///< The words of a KESTREL.LOAD that goes with the first batch, if any.
   std::vector<RecordToWrite> writes;
   std::vector<KeyToClaim> claims;
+  /// The file's records that the source has only from the feed's first file or an old series. The ledger
+  /// learns of them after the load, in batches that change no record.
+  std::vector<std::size_t> shared;
   LoadSummary summary;
   bool confirms_values = false;      ///< It has no writes, since the feed has the values of its file.
   std::size_t source_keys = 0;       ///< For a roll: the unmarked keys that its source had.
@@ -100,6 +104,7 @@ class BatchText {
       : schema_(schema), file_(file), plan_(plan) {}
 
   void add_step(std::size_t step);
+  void add_share(std::size_t index);
   void add_declaration();
   void add_command(std::string_view spelled);
   /// Whether a batch may have another step, within about that many bytes.

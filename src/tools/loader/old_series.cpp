@@ -7,6 +7,7 @@
 #include "base/os/checked_file.h"
 #include "base/record/drop_mark.h"
 #include "base/record/text.h"
+#include "tools/loader/own_marks.h"
 
 namespace kestrel::loader {
 namespace {
@@ -79,9 +80,11 @@ void check_marks_unused(const FeedView& feed) {
 void check_declaration(const importer::Source& source, bool adopts, const FeedView& feed) {
   importer::check_source(source, feed.schema);
   check_marks_unused(feed);
+  const std::optional<loads::SourceNumber> number = feed.state.sources.find(source.name);
+  // Only the present declaration shows where such values came from.
+  if (number) OwnMarks(feed).check_all_of(*number);
   if (source.role == importer::Role::kLists) return;
   if (adopts) throw LoadRefused(Objection::kWrongRole, "a source that only updates keys cannot adopt any");
-  const std::optional<loads::SourceNumber> number = feed.state.sources.find(source.name);
   const FeedView::Counts counts = number ? feed.counts()[*number] : FeedView::Counts();
   if (counts.listed + counts.marked > 0) {
     throw LoadRefused(Objection::kWrongRole,

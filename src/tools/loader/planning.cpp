@@ -14,6 +14,7 @@
 #include "tools/loader/magnitudes.h"
 #include "tools/loader/new_keys.h"
 #include "tools/loader/old_series.h"
+#include "tools/loader/own_marks.h"
 #include "tools/loader/steadiness.h"
 #include "tools/loader/twin_columns.h"
 
@@ -43,18 +44,6 @@ FieldIndex mark_field(const FeedView& feed) {
   throw InputError("nothing was changed: the feed is about to gain the field for marks. Try again");
 }
 
-/// A feed of 0.5.0 may use the mark's name for a field of its own, whose values no load may replace.
-void check_is_feeds_mark(std::string_view key, const Value& value, const FeedView& feed) {
-  if (!has_value(value)) return;
-  if (day_of_mark(std::get<std::int64_t>(value)) && loads::Membership::drop_in(feed.listers_of(key))) return;
-  throw LoadRefused(
-      Objection::kForeignMark,
-      fmt::format("{} has {} in '{}', which is not the feed's mark of a dropped key and would be "
-                  "lost. Rebuild the feed with another name for that field. If such values may "
-                  "go, clear them with HDEL",
-                  in_quotes(key), std::get<std::int64_t>(value), kDropMarkName));
-}
-
 /// Compares a file's records with the feed's.
 class WritePlanner {
  public:
@@ -62,12 +51,12 @@ class WritePlanner {
       : file_(file), feed_(feed), plan_(plan) {}
 
   void run(std::span<const std::string_view> keys, const LoadRules& rules) {
-    if (!is_export()) first_keys_ = first_keys_under_prefixes(keys, feed_);
+    first_keys_ = first_keys_under_prefixes(keys, feed_);
+    const OwnMarks marks(feed_);
     std::vector<FieldIndex> fields = file_.content.fields;
     if (file_.lists()) fields.push_back(mark_field(feed_));
     feed_.records.read(keys, fields, [&](std::size_t index, const std::optional<Row>& live) {
-      if (live && file_.lists() && feed_.may_roll(keys[index]))
-        check_is_feeds_mark(keys[index], live->back(), feed_);
+      if (live && file_.lists() && feed_.may_roll(keys[index])) marks.check(keys[index], live->back());
       compare(index, live);
     });
     if (rules.trusted) return;
@@ -86,6 +75,15 @@ class WritePlanner {
  private:
   [[nodiscard]] bool is_export() const { return plan_.listing == ClaimKind::kImport; }
 
+  /// A limited publisher may be loading just its own keys through a source that it shares. So its loads show
+  /// only which prefixes of others the source uses.
+  [[nodiscard]] bool needs_share(std::string_view key, bool lists) const {
+    return (feed_.may_roll("") && !lists) || std::ranges::binary_search(first_keys_, key);
+  }
+  [[nodiscard]] bool needs_listing(const loads::Membership& member) const {
+    return member.is_rebuilt && !feed_.may_roll("");
+  }
+
   void compare(std::size_t index, const std::optional<Row>& live) {
     const std::string_view key = file_.content.records.key(index);
     LoadSummary& summary = plan_.summary;
@@ -102,9 +100,10 @@ class WritePlanner {
         may_list ? feed_.membership(key, file_.number.value()) : std::nullopt;
     const bool unmarks = may_list && live && member && member->dropped;
     // An export has everybody's keys.
-    const bool lists = may_list && (!live || (!member && !is_export()) || unmarks);
-    if (may_list && !(member && member->is_loaded) && std::ranges::binary_search(first_keys_, key))
-      plan_.claims.push_back({ClaimKind::kShare, plan_.source, std::string(key)});
+    const bool lists =
+        may_list && (!live || (!is_export() && (!member || needs_listing(*member))) || unmarks);
+    if (may_list && !is_export() && !(member && member->is_loaded) && needs_share(key, lists))
+      plan_.shared.push_back(index);
     if (air_bytes == 0 && !lists) {
       ++summary.unchanged;
       return;
@@ -163,6 +162,27 @@ void plan_claim(ClaimKind kind, const std::string& source, std::string_view key,
   (kind == ClaimKind::kDelete ? plan.summary.deleted : plan.summary.marked).add(key);
 }
 
+/// A key may be wrongly absent for any length of time. So unless its source declares a grace, it goes only if
+/// a later file could bring all its values back.
+void plan_end_of_grace(loads::SourceNumber number, std::span<const std::string_view> keys,
+                       const FeedView& feed, LoadPlan& plan) {
+  const importer::Source source = feed.source(number);
+  std::vector<FieldIndex> others;
+  for (std::size_t field = kKeyField + 1; !source.grace_days && field < feed.schema.fields.size(); ++field) {
+    const std::string& name = feed.schema.fields[field].name;
+    if (name != kDropMarkName &&
+        std::ranges::count(source.columns, name, &importer::SourceColumn::field) == 0)
+      others.push_back(static_cast<FieldIndex>(field));
+  }
+  feed.records.read(keys, others, [&](std::size_t index, const std::optional<Row>& values) {
+    if (!values) return;
+    if (std::ranges::any_of(*values, [](const Value& value) { return has_value(value); }))
+      return plan.summary.overdue.add(keys[index]);
+    plan_claim(ClaimKind::kDelete, source.name, keys[index], feed, plan);
+    plan.claims.back().leaves = feed.membership(keys[index], number).value().id();
+  });
+}
+
 /// For keys that a source has, and no longer lists.
 void plan_drops(loads::SourceNumber number, std::span<const std::string_view> keys, const FeedView& feed,
                 const Absences& absences, LoadPlan& plan) {
@@ -170,10 +190,15 @@ void plan_drops(loads::SourceNumber number, std::span<const std::string_view> ke
   const std::optional<FieldIndex> expiry = importer::expiry_field(source, feed.schema);
   std::vector<FieldIndex> fields{mark_field(feed)};
   if (expiry) fields.push_back(*expiry);
+  // Only a line below its table shows that a file was not cut between rows. A retirement has no file.
+  const std::uint32_t least_days = source.below.empty() && plan.source == source.name ? 1 : 0;
+  const std::chrono::days grace(std::max(source.grace_days.value_or(importer::kUsualGraceDays), least_days));
+  const OwnMarks marks(feed);
+  std::vector<std::string_view> ended;
   feed.records.read(keys, fields, [&](std::size_t index, const std::optional<Row>& values) {
     if (!values) return;
     const std::string_view key = keys[index];
-    check_is_feeds_mark(key, values->front(), feed);
+    marks.check(key, values->front());
     const std::optional<loads::Membership> member = feed.membership(key, number);
     if (member && member->is_spared && member->dropped) return;
     // The grace counts only while the record shows its mark.
@@ -181,13 +206,12 @@ void plan_drops(loads::SourceNumber number, std::span<const std::string_view> ke
         member && has_value(values->front()) ? member->dropped : std::nullopt;
     if (!member || (!dropped && absences.of(key) != Absence::kDelisted))
       return plan_claim(ClaimKind::kDoubt, source.name, key, feed, plan);
-    if (source.grace_days == 0 || (expiry && has_expired(values->back(), feed.state.today)))
+    if (grace.count() == 0 || (expiry && has_expired(values->back(), feed.state.today)))
       return plan_claim(ClaimKind::kDelete, source.name, key, feed, plan);
     if (!dropped) return plan_claim(ClaimKind::kDrop, source.name, key, feed, plan);
-    if (feed.state.today - *dropped < std::chrono::days(source.grace_days)) return;
-    plan_claim(ClaimKind::kDelete, source.name, key, feed, plan);
-    plan.claims.back().leaves = member->id();
+    if (feed.state.today - *dropped >= grace) ended.push_back(key);
   });
+  plan_end_of_grace(number, ended, feed, plan);
 }
 
 /// Any key of an export may be the source's.
@@ -270,8 +294,9 @@ void plan_named_deletes(const SourcedFile& file, const FeedView& feed, LoadPlan&
     const std::optional<loads::Membership> member = feed.membership(keys[index], file.number.value());
     if (!may_drop(file.number.value(), keys[index], feed) || (member && member->is_spared))
       return plan.summary.kept.add(keys[index]);
-    plan_claim(feed.is_exported(keys[index]) ? ClaimKind::kDoubt : ClaimKind::kDelete, file.source.name,
-               keys[index], feed, plan);
+    const bool is_doubtful = feed.is_exported(keys[index]) || (member && member->is_rebuilt);
+    plan_claim(is_doubtful ? ClaimKind::kDoubt : ClaimKind::kDelete, file.source.name, keys[index], feed,
+               plan);
   });
 }
 
@@ -347,6 +372,7 @@ LoadPlan plan_retirement(loads::SourceNumber source, const FeedView& feed) {
 LoadPlan plan_purge(loads::SourceNumber source, const std::optional<std::vector<std::string>>& keys,
                     const FeedView& feed) {
   require_right_to_drop(feed);
+  if (!keys) OwnMarks(feed).check_all_of(source);
   const std::string& name = feed.state.sources[source].name;
   const std::vector<std::string> live = feed.records.keys();
   std::vector<std::string> wanted = keys.value_or(live);

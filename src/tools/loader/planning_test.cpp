@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/os/checked_file.h"
+#include "expected_failure.h"
 #include "tools/loader/load_marks.h"
 #include "tools/loader/test_feed.h"
 
@@ -134,10 +135,17 @@ TEST(Magnitudes, RefuseAColumnInAnotherUnitButNoMarketsMove) {
   TestFeed feed;
   feed.declare(closes_source("main"));
   feed.roll(closes_times(1));
-  for (const double factor : {0.001, 0.01, 0.3, 10.0, 100.0})
+  for (const double factor : {0.001, 0.01, 10.0, 100.0})
     EXPECT_EQ(objection_to([&] { feed.roll(closes_times(factor)); }), Objection::kOtherUnit);
   EXPECT_EQ(feed.roll(closes_times(0.3, 1.5)).changed.count, 20);
   EXPECT_EQ(feed.load(closes_times(30), "", {.trusted = true}).changed.count, 20);
+}
+
+TEST(Magnitudes, NorACrashInWhichEveryPriceFallsAlike) {
+  TestFeed feed;
+  feed.declare(closes_source("main"));
+  feed.roll(closes_times(1));
+  expect_failure("0.3 times the feed's", [&] { EXPECT_EQ(feed.roll(closes_times(0.3)).changed.count, 20); });
 }
 
 TEST(Magnitudes, RefuseATenfoldColumnThatIsNoPrice) {

@@ -48,7 +48,7 @@ TEST_F(ResavedFiles, TheFeedsOwnNumbersAreNotReplacedByTheirRoundings) {
 
 TEST_F(ResavedFiles, PricesInAnotherCurrencyAreRefused) {
   feed.roll(thirty_closes(std::identity()));
-  for (const double factor : {25.0, -1.0, 0.92, 1.27, 2.0, 1 / 7.8}) {
+  for (const double factor : {25.0, -1.0, 0.3, 0.92, 1.27, 2.0, 1 / 7.8}) {
     const std::string file = thirty_closes([&](int close) { return static_cast<int>(close * factor); });
     EXPECT_EQ(objection_to([&] { feed.load(file); }), Objection::kOtherUnit) << factor;
   }
@@ -64,6 +64,60 @@ TEST_F(ResavedFiles, AnotherDaysPricesInANearCurrencyAreRefused) {
   feed.roll(thirty_closes(std::identity()));
   const auto objection = objection_to([&] { feed.load(next_day(0.92)); });
   expect_failure("they are loaded", [&] { EXPECT_TRUE(objection) << "they are loaded"; });
+}
+
+TEST_F(ResavedFiles, PricesThatHaveLeftTheirRowsAreRefused) {
+  std::vector<int> closes(60);
+  for (std::size_t row = 0; row < closes.size(); ++row)
+    closes[row] = 500 + static_cast<int>(row * row * 7919 % 30'011);
+  const auto load = [&](const std::vector<int>& some) {
+    std::string text = "Symbol,Close\n";
+    for (std::size_t row = 0; row < some.size(); ++row) text += fmt::format("K{},{}\n", row, some[row]);
+    return objection_to([&] { feed.load(text); });
+  };
+  load(closes);
+  for (int& close : closes) close += close * (close % 7 - 3) / 100;
+  std::vector<int> sorted = closes;
+  std::ranges::sort(sorted);
+  EXPECT_EQ(load(sorted), Objection::kUnsteady);
+  for (const int from : {3, 44}) {
+    std::vector<int> slipped = closes;
+    slipped.erase(slipped.begin() + from);
+    EXPECT_EQ(load(slipped), Objection::kUnsteady) << from;
+  }
+  EXPECT_EQ(load(closes), std::nullopt);
+}
+
+TEST_F(ResavedFiles, AChainOfOptionsMayMoveByAStrike) {
+  const auto chain = [](int strikes) {
+    std::string text = "Symbol,Close\n";
+    for (int row = 0; row < 12; ++row) text += fmt::format("K{},{}\n", row, 100 << (row + strikes));
+    return text + "Z1,5\nZ2,6\nZ3,7\n";
+  };
+  feed.load(chain(0));
+  EXPECT_EQ(feed.load(chain(1)).changed.count, 12);
+}
+
+TEST_F(ResavedFiles, ASlipAmongPricesInOrderIsRefused) {
+  feed.roll(thirty_closes(std::identity()));
+  const auto objection =
+      objection_to([&] { feed.load(thirty_closes([](int close) { return close + 137; })); });
+  expect_failure("they are loaded", [&] { EXPECT_TRUE(objection) << "they are loaded"; });
+}
+
+TEST(ResavedTexts, ReplaceNoneOfTheFeeds) {
+  TestFeed feed;
+  feed.declare(R"(name = "main"
+      key = { columns = ["Symbol"] }
+      columns = [{ header = "Symbol" }, { header = "Code", field = "name" }])");
+  feed.load("Symbol,Code\nA,037833100\nB,GBp\nC,Acme Inc\n");
+  const auto load = [&](const std::string& row) {
+    return objection_to([&] { feed.load("Symbol,Code\n" + row + "\n"); });
+  };
+  for (const char* row : {"A,37833100", "B,GBP", "C,#N/A", "C,#NAME?", "C,#####"})
+    EXPECT_EQ(load(row), Objection::kUnsteady) << row;
+  for (const char* row : {"A,037833101", "B,USD", "C,ACME INC", "C,#1 Holdings"})
+    EXPECT_EQ(load(row), std::nullopt) << row;
 }
 
 TEST_F(ResavedFiles, ARemarkIsNoNewRecord) {
@@ -92,6 +146,11 @@ TEST_F(Twins, AreRefusedOnceTheyHaveChangedPlaces) {
   EXPECT_EQ(load("A,11,10\nB,21,20\n"), Objection::kUnsteady);
   EXPECT_EQ(load("A,13,12\nB,19,18\nC,33,32\nD,43,42\nE,49,48\nF,63,62\n"), Objection::kUnsteady);
   EXPECT_EQ(load("A,13,12\nB,18,19\nC,32,33\nD,42,43\nE,48,49\nF,62,63\n"), std::nullopt);
+}
+
+TEST_F(Twins, AlsoIfTheirNumbersKeepNoOrder) {
+  const auto objection = load("A,13,12\nB,18,19\nC,33,32\nD,42,43\nE,49,48\nF,62,63\n");
+  expect_failure("they are loaded", [&] { EXPECT_TRUE(objection) << "they are loaded"; });
 }
 
 TEST_F(Twins, MayBeChangesThatTheMarketReverses) {

@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "expected_failure.h"
 #include "tools/loader/test_feed.h"
 
 namespace kestrel::loader {
@@ -55,6 +56,7 @@ TEST_F(Roll, DeletesAKeyOnlyWhenItsGraceEnds) {
 }
 
 TEST_F(Roll, SparesAnAbsentKeyThatAStreamWritesEveryDay) {
+  feed.declare(closes_source("main", "grace_days = 30"));
   for (int day = 0; day < 30; ++day) {
     roll("A B");
     feed.pass_days(1);
@@ -83,6 +85,15 @@ TEST_F(Roll, SparesOneThatIsWrittenAfterItsComparison) {
   EXPECT_EQ(feed.listing(), "A C*");
 }
 
+TEST_F(Roll, ALateShareUndoesNoDropAndTakesNoKey) {
+  roll("A B");
+  tick("X");
+  feed.commit({{"KESTREL.LOAD", "SHARE", "main", "C", "X"}});
+  EXPECT_EQ(feed.listing(), "A B C* X");
+  roll("A B");
+  EXPECT_EQ(feed.listing(), "A B C* X");
+}
+
 TEST_F(Roll, BeginsTheGraceAgainAfterAKeyHasComeBack) {
   roll("A B");
   feed.pass_days(40);
@@ -93,10 +104,56 @@ TEST_F(Roll, BeginsTheGraceAgainAfterAKeyHasComeBack) {
   EXPECT_EQ(feed.listing(), "A B C*");
 }
 
-TEST_F(Roll, WithNoGraceDeletesAtOnce) {
+TEST_F(Roll, WithNoGraceDeletesAtOnceIfTheFileShowsItsEnd) {
+  feed.declare(closes_source("main", "grace_days = 0\nbelow = ['End']"));
+  feed.roll(closes_of("A B") + "End\n");
+  EXPECT_EQ(feed.listing(), "A B");
+}
+
+TEST_F(Roll, WithNoGraceOnlyMarksWhatMayHaveBeenCutOff) {
   feed.declare(closes_source("main", "grace_days = 0"));
+  tick("B");
+  roll("A");
+  roll("A");
+  EXPECT_EQ(feed.listing(), "A B* C*");
+  feed.pass_days(1);
   roll("A B");
   EXPECT_EQ(feed.listing(), "A B");
+  EXPECT_EQ(feed.get("B", "bid"), "7");
+}
+
+TEST_F(Roll, ByDefaultDeletesOnlyWhatALaterFileCouldBringBack) {
+  tick("C");
+  roll("A");
+  feed.pass_days(365);
+  EXPECT_EQ(roll("A").overdue.count, 1);
+  EXPECT_EQ(feed.listing(), "A C*");
+  roll("A B C");
+  EXPECT_EQ(feed.get("C", "bid"), "7");
+}
+
+TEST_F(Roll, ReplacesNoDateThatAnEarlierReleaseReadFromTheSourcesOwnColumn) {
+  feed.declare(R"(name = "main"
+      key = { columns = ["Symbol"] }
+      columns = [{ header = "Symbol" }, { header = "dropped_on", field = "dropped_on" }])");
+  feed.declare(closes_source("other"));
+  feed.commit({{"HSET", "C", "dropped_on", "20200101"}});
+  feed.give_to_series({loads::Membership{0, day_of_mark(20200101)}.id()}, {"C"});
+  for (const std::string rows : {"A,\nB,\n", "A,\nB,\nC,\n"})
+    EXPECT_EQ(objection_to([&] { feed.roll("Symbol,dropped_on\n" + rows); }), Objection::kForeignMark);
+  EXPECT_EQ(objection_to([&] { roll("C", "other"); }), Objection::kForeignMark);
+  EXPECT_EQ(objection_to([&] { purge(); }), Objection::kForeignMark);
+  EXPECT_EQ(objection_to([&] { feed.declare(closes_source("main")); }), Objection::kForeignMark);
+  EXPECT_EQ(feed.get("C", "dropped_on"), "20200101");
+  purge({{"C"}});
+  feed.declare(closes_source("main"));
+}
+
+TEST_F(Roll, NorOneWhoseSourceHasLostThatColumn) {
+  feed.commit({{"HSET", "C", "dropped_on", "20200101"}});
+  feed.give_to_series({loads::Membership{0, day_of_mark(20200101)}.id()}, {"C"});
+  const auto objection = objection_to([&] { roll("A B C"); });
+  expect_failure("is cleared", [&] { EXPECT_TRUE(objection) << "the date is cleared"; });
 }
 
 TEST_F(Roll, DeletesAnAbsentKeyThatHasExpiredAndNoOther) {
@@ -179,15 +236,16 @@ TEST_F(Roll, AMarkedKeyThatMovesIsTheNewSourcesAlone) {
 }
 
 TEST_F(Roll, ListsAKeyThatAnotherSourceDeletesMeanwhile) {
-  feed.declare(closes_source("main", "grace_days = 0"));
+  feed.declare(closes_source("main", "grace_days = 0\nbelow = ['End']"));
   feed.declare(closes_source("other"));
   const auto joining = feed.prepare(closes_of("C"), "other", {true, 100});
-  roll("A B");
+  ASSERT_EQ(feed.roll(closes_of("A B") + "End\n", "main").deleted.count, 1);
   feed.send(joining.plan, joining.file.content);
   EXPECT_EQ(feed.listing(), "A B C");
 }
 
 TEST_F(Roll, ATickNeitherClearsAMarkNorRevivesARetiredKeyWithoutOne) {
+  feed.declare(closes_source("main", "grace_days = 30"));
   roll("A B");
   tick("C");
   EXPECT_EQ(feed.listing(), "A B C*");
@@ -438,6 +496,16 @@ TEST_F(Roll, LimitAKeyThatIsWronglyAbsentForItsWholeGraceIsDeleted) {
   feed.pass_days(30);
   roll("A B");
   EXPECT_FALSE(feed.has("C"));
+}
+
+TEST_F(Roll, AWrongAbsenceLosesNoOthersValueUnderADeclaredGrace) {
+  feed.declare(closes_source("main", "grace_days = 30"));
+  tick("C");
+  roll("A B");
+  feed.pass_days(30);
+  roll("A B");
+  roll("A B C");
+  expect_failure("is lost", [&] { EXPECT_EQ(feed.get("C", "bid"), "7") << "the bid is lost"; });
 }
 
 TEST_F(Roll, LimitAnOverwrittenKeyThatFitsThePatternIsListedAndTheRealOneMarked) {

@@ -18,6 +18,7 @@ class Steadiness {
   /// For the file's record of that index.
   void add(std::size_t index, FieldIndex field, const Value& live, const Value& given);
   /// Throws LoadRefused if a column changes for too many of the keys compared, or of `keys` if that is more.
+  /// Or if any text, steady or not, changes as a spreadsheet would change it.
   void check(std::size_t keys) const;
 
  private:
@@ -28,10 +29,13 @@ class Steadiness {
     Value example_was;
   };
 
+  [[nodiscard]] std::string example_of(FieldIndex index, const Column& column) const;
+
   const Schema& schema_;
   const importer::FileRecords& file_;
   bool all_steady_;
   std::map<FieldIndex, Column> columns_;
+  std::optional<std::pair<FieldIndex, Column>> spoilt_;
 };
 
 }  // namespace kestrel::loader

@@ -85,6 +85,7 @@ class TestFeed : public FeedRecords {
   void send(const LoadPlan& plan, const importer::FileRecords& file = {}) {
     BatchText text(state_->store().schema(), file, plan);
     for (std::size_t step = 0; step < plan.size(); ++step) text.add_step(step);
+    for (const std::size_t index : plan.shared) text.add_share(index);
     text.add_declaration();
     commit_spelled({std::move(text).finish().first});
   }

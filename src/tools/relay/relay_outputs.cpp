@@ -4,14 +4,31 @@ namespace kestrel::relay {
 
 void RelayOutputs::send(std::span<const Bytes> datagrams, Instant now) {
   outputs_.send(datagrams, now);
-  for (const Bytes& datagram : datagrams) repeated_ += datagram.size();
-  if (!datagrams.empty()) last_ = wire::name_for_relays(datagrams.back());
+  if (!datagrams.empty()) {
+    Run run{.time = now, .last = wire::name_for_relays(datagrams.back())};
+    for (const Bytes& datagram : datagrams) run.bytes += datagram.size();
+    unanswered_.push_back(run);
+    has_sent_ = true;
+  }
+  outputs_.take_answers(now);
+  count_answered_runs();
   if (now < review_due_) return;
   review_due_ = now + uplink::kProbeInterval;
   outputs_.review({}, now);
   // A further relay answers only those who send to it.
-  if (std::exchange(repeated_at_review_, repeated_) == repeated_) outputs_.probe({}, now);
+  if (!std::exchange(has_sent_, false)) outputs_.probe({}, now);
   failed_sends_ = outputs_.status(now).failed_sends;
+}
+
+void RelayOutputs::count_answered_runs() {
+  const Instant answered_before = outputs_.unanswered_since();
+  for (; !unanswered_.empty() && unanswered_.front().time < answered_before; unanswered_.pop_front()) {
+    const Run& run = unanswered_.front();
+    if (run.time <= outputs_.lost_until()) continue;
+    repeated_ +=
+        run.bytes - static_cast<std::uint64_t>(static_cast<double>(run.bytes) * outputs_.ordinary_loss());
+    last_ = run.last;
+  }
 }
 
 }  // namespace kestrel::relay

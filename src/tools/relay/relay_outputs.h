@@ -1,6 +1,8 @@
 // Where a relay sends. It judges them as a server does its destinations, and answers for them.
 #pragma once
 
+#include <deque>
+
 #include "server/peers/folded_log.h"
 #include "server/uplink/destinations.h"
 
@@ -16,7 +18,8 @@ class RelayOutputs {
   /// Call several times in each uplink::kProbeInterval, even with nothing to send.
   void send(std::span<const Bytes> datagrams, Instant now);
 
-  /// It names no channel at which an output fails, since any one may be all that terminals hear.
+  /// It names no channel at which an output fails, since any one may be all that terminals hear. It
+  /// counts only the air for which every further relay has vouched.
   [[nodiscard]] wire::RelayAnswer answer(Instant now) const {
     return {repeated_, channels_ & outputs_.carried_by_all(now),
             (ChannelSet::every() - channels_) | outputs_.left_out_by_all(), outputs_.relays(), last_};
@@ -24,12 +27,21 @@ class RelayOutputs {
   [[nodiscard]] std::uint64_t failed_sends() const { return failed_sends_; }
 
  private:
+  struct Run {
+    Instant time;
+    std::uint64_t bytes = 0;
+    std::uint32_t last = 0;
+  };
+
+  void count_answered_runs();
+
   peers::FoldedLog warnings_;
   uplink::Destinations outputs_;
   ChannelSet channels_;
+  std::deque<Run> unanswered_;  ///< Of two seconds at most, after which they count as lost.
   std::uint64_t repeated_ = 0;
   std::uint32_t last_ = 0;
-  std::uint64_t repeated_at_review_ = 0;
+  bool has_sent_ = false;           ///< Since the last review.
   std::uint64_t failed_sends_ = 0;  ///< As of the last review.
   Instant review_due_;
 };

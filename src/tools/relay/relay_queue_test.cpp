@@ -2,8 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <numeric>
 
+#include "expected_failure.h"
 #include "format/wire/packet.h"
 
 namespace kestrel::relay {
@@ -69,6 +71,18 @@ TEST_F(Relay, FollowsAFeedOfAnyRateAndDoesNotPassItAfterAPause) {
   }
   EXPECT_EQ(queue.counters().over_rate, 0);
   EXPECT_GT(queue.counters().forwarded, kInMillisecond * 4800);
+}
+
+TEST_F(Relay, KeepsItsRateForTheFeedWhileAStrangerFloodsIt) {
+  const Bytes unsigned_junk = wire::write_packet({.body = Bytes(952, 1)});
+  std::ptrdiff_t repeated = 0;
+  for (int millisecond = 0; millisecond < 10'000; millisecond += 2) {
+    const Instant now(millisecond * 1ms);
+    for (int count = 0; count < 20; ++count) queue.add(unsigned_junk, now, now);
+    queue.add(packet, now, now);
+    repeated += std::ranges::count(queue.take(now), packet);
+  }
+  expect_failure("crowded out", [&] { EXPECT_GT(repeated, 4900) << "the feed is crowded out"; });
 }
 
 }  // namespace

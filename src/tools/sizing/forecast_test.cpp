@@ -31,8 +31,10 @@ void start_renaming(Rig& rig) {
   rig.traffic = [&rig] {
     std::vector<Command> commands;
     while (static_cast<double>(commands.size()) <
-           kUpdatesPerSecond * seconds(rig.broadcaster.report_interval()))
-      commands.push_back(set_name(numbered_key(rig.random() % kRecords), noise(rig.random, kNameBytes)));
+           kUpdatesPerSecond * seconds(rig.broadcaster.report_interval())) {
+      const std::string name = noise(rig.random, kNameBytes);
+      commands.push_back(set_name(numbered_key(rig.random() % kRecords), name));
+    }
     return commands;
   };
   rig.run(30s);

@@ -37,9 +37,13 @@ def replace_two_of_five(feed: Feed) -> None:
         lose_two(feed, restart_first)
         feed.faults.inflict()
     feed.site.kill(*feed.site.all)
-    for server in feed.dice.sample(feed.site.all, 2):
+    emptied = feed.dice.sample(feed.site.all, 2)
+    kept = [server for server in feed.site.all if server not in emptied]
+    for server in emptied:
         shutil.rmtree(feed.site.data(server))
-    feed.site.start(*feed.site.all)
+    feed.site.start(*kept)
+    feed.site.must("replace", *(f"s{server + 1}" for server in emptied), "--confirm-off", on=kept[0])
+    feed.site.start(*emptied)
     feed.site.await_health("a start with two empty disks")
     feed.await_answers("a start with two empty disks")
 

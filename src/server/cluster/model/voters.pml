@@ -6,6 +6,7 @@
  * ends. At each seed any minority may be silent, and either disks are empty or excused, or one is as it was at
  * an earlier moment. A server that has suffered none of that may have run without a break.
  * With TWO_GONE, one of three servers may be empty while another is empty or excused.
+ * With EMPTY_AND_OLD, no operator acts, and the last fault may empty disks beside the old one.
  *
  * A story has STEPS entries or seeds, and a last seed. It begins with all SERVERS voting, or with REPLACED a
  * bare majority. With CHANGES, so many servers are added or removed on the way, and with SHRINKING only
@@ -14,7 +15,7 @@
  * to be out of date.
  *
  * Checked: a seed holds the acknowledged write, takes a new number and leaves no quorum running, and it is
- * never refused while all five vote and three keep their disks. Releases up to 0.5.0 acknowledged any
+ * never refused while all five vote and two are excused. Releases up to 0.5.0 acknowledged any
  * commit. A write is now `saved` once a majority of the list hold it, and then no tolerated loss takes every copy.
  *
  * Each of these macros changes one part of the rule, and makes the check fail:
@@ -30,6 +31,7 @@
  *   ALONE_RESTARTED  with TWO_GONE, one of two voters does without both other logs although it has restarted
  *   ALONE_PROMISED   or although it has promised a later generation
  *   SAVE_ON_COMMIT   a quorum of the voters is enough to save a write
+ *   TRUST_THREE      with EMPTY_AND_OLD, three of five go on unasked though two of them are no quorum
  *   REMOVE_TO_ONE    the leader may remove every other voter
  * These change the rule by which a seed does without one silent voter:
  *   VOTER_OF_THREE   three voters are enough
@@ -224,6 +226,13 @@ inline join() {
 #define TWO_HELD_MORE \
   (IS_QUORUM(lost | UNLISTED, disk[best].voters | UNLISTED) || IS_QUORUM(lost | UNLISTED, EARLIER | UNLISTED))
 #endif
+#ifdef TRUST_THREE
+#define RESTS_ON_ONE_DISK false
+#else
+#define RESTS_ON(server) (HAS(LIST & ~lost & ~silent & ~unbroken, server) && \
+  !(IS_QUORUM(~lost & ~BIT(server), disk[best].voters) && IS_QUORUM(~lost & ~BIT(server), disk[best].earlier)))
+#define RESTS_ON_ONE_DISK (RESTS_ON(0) || RESTS_ON(1) || RESTS_ON(2) || RESTS_ON(3) || RESTS_ON(4))
+#endif
 #if CHANGES == 0 || defined(LIST_FORGETS)
 #define UNLISTED 0
 #else
@@ -318,7 +327,16 @@ inline strike() {
   choose_list();
   choose(silent, LIST, DISPENSABLE);
   if
+#ifdef EMPTY_AND_OLD
+  :: !rolled_back && copied_promise != 0 ->
+     choose(lost, LIST & ~silent & ~1, MINORITY);
+     d_step { EACH { if :: HAS(lost, each) -> erase(disk[each]); promised[each] = 0 :: else fi }; skip };
+     copy(copied, disk[0]); promised[0] = copied_promise; unbroken = unbroken & ~lost & ~1;
+     /* Nothing but a saved write need outlast that. */
+     missed = ALL; acknowledged = saved; leader.generation = 0; ended = 1; steps = STEPS + 1
+#else
   :: !rolled_back && silent == 0 -> choose(absent, LIST, DISPENSABLE); unbroken = unbroken & ~absent
+#endif
   :: !rolled_back ->
 #ifdef TWO_GONE
      choose(lost, LIST & ~silent, 2);
@@ -414,6 +432,10 @@ inline restart() {
   :: else ->
      if
      :: COUNT(lost | UNLISTED) >= 2 && TWO_HELD_MORE -> assert(CHANGES > 0 || disk[best].voters != ALL); steps = STEPS + 1
+#ifdef EMPTY_AND_OLD
+     /* The other searches go on here, as an operator may. */
+     :: lost != 0 && COUNT(lost | silent) >= 2 && RESTS_ON_ONE_DISK -> steps = STEPS + 1
+#endif
      :: else -> if :: steps <= STEPS -> choose_equal() :: else fi; skip; d_step { seed() }
      fi
   fi

@@ -1,0 +1,141 @@
+// What a confirmation does not settle for later files.
+#include <gmock/gmock.h>
+
+#include "expected_failure.h"
+#include "terminal/proposer/test_desk.h"
+#include "terminal/valuation/names.h"
+
+namespace kestrel::valuation {
+namespace {
+
+using testing::AnyOf;
+using testing::ElementsAre;
+using testing::StartsWith;
+
+Basis basis_of(const std::string& key, double face, double price, const std::string& name) {
+  const HoldingsFile file{.sheet = read_holdings(csv::whole_text(fmt::format("{},{}\n", key, face)))};
+  Market market(true);
+  market.learn(key, {.listed = true, .price = price, .currency = "USD", .name = name});
+  return settle(file, proposer::propose, market).basis;
+}
+
+TEST(Signs, AReversedSaleIsNotSubtractedAgain) {
+  Desk desk;
+  const std::string trades = "Ticker,Side,Qty / AAA,Buy,100 / AAA,Sell,40";
+  ASSERT_EQ(desk.confirm(trades, {{"Side:Sell", "minus"}, {"repeats", "add"}}), "600 USD");
+  EXPECT_EQ(desk.value(trades + " / AAA,Sell,10"), "500 USD");
+  EXPECT_EQ(desk.confirm(trades + " / AAA,Sell,-40"), "'line 4' is still open");
+  const std::string signed_trades = "Ticker,Side,Qty / BBB,Buy,100 / BBB,Sell,-40";
+  EXPECT_EQ(desk.confirm(signed_trades), "'line 3' is still open");
+  EXPECT_EQ(desk.confirm(signed_trades, {{"line 3", "minus"}}), "1200 USD");
+  EXPECT_EQ(desk.value("Ticker,Side,Qty / CCC,Buy,3 / CCC,Sell,-1"), "200 USD");
+}
+
+TEST(Signs, NorIsOneInAColumnOfSales) {
+  Desk desk;
+  ASSERT_EQ(desk.confirm("Ticker,Bought,Sold / AAA,100,20 / BBB,50,10",
+                         {{"Bought", "quantity"}, {"Sold", "subtract"}}),
+            "1600 USD");
+  desk.value("Ticker,Bought,Sold / AAA,100,20 / BBB,50,-10 / CCC,5,0");
+  EXPECT_THAT(desk.open(), ElementsAre("line 3"));
+}
+
+TEST(Signs, NorTheFirstAfterZeros) {
+  Desk desk;
+  ASSERT_EQ(desk.confirm("Ticker,Bought,Sold / AAA,100,0", {{"Bought", "quantity"}, {"Sold", "subtract"}}),
+            "1000 USD");
+  EXPECT_EQ(desk.value("Ticker,Bought,Sold / AAA,100,10"), "900 USD");
+  EXPECT_EQ(desk.confirm("Ticker,Bought,Sold / AAA,100,-10"), "'line 2' is still open");
+}
+
+TEST(Signs, ADebtMayTurnToCredit) {
+  for (const std::string label : {"Margin balance", "Loan"}) {
+    Desk desk;
+    const std::string start = "Ticker,Holding,Value / AAA,100,1000.00 / " + label + ",,";
+    ASSERT_EQ(desk.confirm(start + "-700", {{"line 3", "owed USD"}}), "300 USD");
+    EXPECT_EQ(desk.value(start + "-600"), "400 USD");
+    EXPECT_EQ(desk.confirm(start + "500"), "'line 3' is still open");
+    EXPECT_EQ(desk.confirm(start + "500", {{"line 3", "cash USD"}}), "1500 USD");
+  }
+}
+
+TEST(Quantities, OneThatASpreadsheetHasShortenedIsNotValued) {
+  Desk desk;
+  for (const std::string cell : {"1.23E+06", "1.23e+06", "1.23E6"})
+    EXPECT_EQ(desk.value("Symbol,Qty / AAA," + cell + " / BBB,1"), "partial 20 USD") << cell;
+  EXPECT_EQ(desk.value("Symbol,Qty / AAA,1.2345E+04 / BBB,1"), "123470 USD");
+}
+
+TEST(Quantities, OneThatIsUnknownIsNoZero) {
+  Desk desk;
+  const std::string start = "Ticker,ISA,SIPP / BBB,1,2 / AAA,10,";
+  ASSERT_EQ(desk.confirm(start + "5", {{"ISA", "quantity"}, {"SIPP", "quantity"}}), "210 USD");
+  EXPECT_EQ(desk.value(start + "-"), "160 USD");
+  for (const char* cell : {"?", "??", "...", "NaN", "n/a"})
+    EXPECT_THAT(desk.value(start + cell), AnyOf(StartsWith("unconfirmed"), StartsWith("partial"))) << cell;
+}
+
+TEST(Repeats, OneSymbolAtTwoPricesMayBeOfTwoDays) {
+  Desk desk;
+  const std::string start = "Symbol,Qty,Last Price,Value / AAA,10,10,100 / ";
+  ASSERT_EQ(desk.confirm(start + "AAA,5,10,50", {{"repeats", "add"}}), "150 USD");
+  for (const char* row : {"AAA,10,11,110", "AAA,20,11,220"})
+    EXPECT_EQ(desk.confirm(start + row), "'line 3' is still open") << row;
+}
+
+TEST(FreeColumns, OverruleNoCheckOfAnotherColumn) {
+  Desk desk;
+  const std::string start = "Symbol,Qty,Price,Value / AAA,10,10,100 / CCC,1,100,100 / BBB,5,";
+  EXPECT_NE(desk.confirm(start + "80,0", {{"Value", "free"}}), "300 USD");
+  Desk other;
+  EXPECT_EQ(other.confirm(start + "20,0", {{"Value", "free"}}), "'line 4' is still open");
+}
+
+TEST(Names, ThatStartAlikeMayBeOfTwoSecurities) {
+  for (const auto& [file, feed] : {std::pair("American Airlines Group", "American Express Company"),
+                                   {"Bank of Montreal", "BANK OF AMERICA CORP"},
+                                   {"Merck KGaA", "Merck & Co., Inc."},
+                                   {"Coca-Cola Consolidated", "Coca-Cola"},
+                                   {"MicroStrategy", "Microsoft Corporation"},
+                                   {"Coca-Cola Europacific", "Coca-Cola Company (The)"},
+                                   {"Apple Inc", "Apple Hospitality REIT"},
+                                   {"Vanguard Total Stock Market", "Vanguard Total Bond Market"}})
+    EXPECT_FALSE(are_alike_names(file, feed)) << file;
+  for (const auto& [file, feed] : {std::pair("Apple", "Apple Inc. - Common Stock"),
+                                   {"JPMORGAN CHASE & CO", "JP Morgan Chase & Co. Common Stock"},
+                                   {"Berkshire", "Berkshire Hathaway Inc."},
+                                   {"VANGUARD TOTAL BOND MKT INDEX FUND ETF", "Vanguard Total Bond Market"}})
+    EXPECT_TRUE(are_alike_names(file, feed)) << file;
+}
+
+TEST(Names, ABareTickerOfAnotherMarketIsNotValued) {
+  Desk desk;
+  const std::string telus = desk.value("Symbol,Qty / T,10");
+  expect_failure("as the feed's", [&] { EXPECT_NE(telus, "200 USD") << "it is valued as the feed's"; });
+}
+
+TEST(Bonds, AreAskedAboutAtAnyPriceAndByTheirTerms) {
+  EXPECT_EQ(basis_of("USP17625AD98", 10000, 14, "Venezuela"), Basis::kUnconfirmed);
+  EXPECT_EQ(basis_of("US88160RAG65", 5000, 310, "Tesla 2% 2024 convertible"), Basis::kUnconfirmed);
+  EXPECT_EQ(basis_of("T4Q", 1234.56, 97, "Treasury 4.25% 2036"), Basis::kUnconfirmed);
+  EXPECT_EQ(basis_of("UKT6", 1250, 97, "Treasury Gilt 07/03/2036"), Basis::kUnconfirmed);
+  EXPECT_EQ(basis_of("DE0005557508", 35, 14, "Deutsche Telekom"), Basis::kStandard);
+  EXPECT_EQ(basis_of("VTWO", 1000, 97, "Vanguard Russell 2000 ETF"), Basis::kStandard);
+}
+
+TEST(Bonds, AlsoIfNothingLooksLikeOne) {
+  const Basis basis = basis_of("ACME", 1250, 97, "Acme Inc");
+  expect_failure("as shares", [&] { EXPECT_EQ(basis, Basis::kUnconfirmed) << "it is valued as shares"; });
+}
+
+TEST(Funds, AreAskedAboutAgainOnlyOnceTheirOwnRowChanges) {
+  Desk desk;
+  ASSERT_EQ(desk.confirm("Symbol,Qty / BTC,10", {{"line 2", "count"}}), "100 USD");
+  EXPECT_EQ(desk.value("Symbol,Qty / BTC,10 / AAA,1"), "110 USD");
+  EXPECT_EQ(desk.confirm("Symbol,Qty / BTC,2 / AAA,1"), "'line 2' is still open");
+  ASSERT_EQ(desk.confirm("Symbol,Qty / DE0007000001,200", {{"line 2", "count"}}), "20000 EUR");
+  EXPECT_EQ(desk.value("Symbol,Qty / DE0007000001,300"), "30000 EUR");
+}
+
+}  // namespace
+}  // namespace kestrel::valuation

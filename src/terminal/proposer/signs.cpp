@@ -1,0 +1,76 @@
+#include "terminal/proposer/draft.h"
+#include "terminal/valuation/cells.h"
+
+namespace kestrel::proposer {
+namespace {
+
+using namespace valuation;
+
+/// The rows whose amounts one choice negates, by their written signs.
+struct Negated {
+  std::vector<std::size_t> plain;
+  std::vector<std::size_t> with_minus;
+  bool is_cash = false;
+};
+
+/// The value, line or title that negates the row. Empty if nothing does, or only a choice on this very
+/// quantity.
+std::string negator_of(const Draft& draft, std::size_t index) {
+  const RowReading& use = draft.reading->rows[index];
+  if (use.effect != Effect::kMinus && use.effect != Effect::kCash) return {};
+  const std::vector<Column>& columns = draft.table_of(use).columns;
+  for (std::size_t number = 0; number < columns.size(); ++number) {
+    if (columns[number].role != Role::kListed) continue;
+    const auto [key, rule] = listing_of(columns[number], draft.sheet.rows[index].cell(number), use.quantity,
+                                        draft.reading->decimal_mark);
+    if (rule != nullptr && rule->effect == Effect::kMinus) return columns[number].header + ":" + key;
+  }
+  if (const Rule* rule = rule_of(draft.layout, use); rule != nullptr && rule->effect == Effect::kOwed)
+    return use.own_key().wording;
+  return use.effect == Effect::kMinus && use.is_in_section ? Rule{Effect::kMinusBelow}.text() : "";
+}
+
+std::map<std::string, Negated> negated_rows(const Draft& draft) {
+  std::map<std::string, Negated> negated;
+  for (std::size_t index = 0; index < draft.reading->rows.size(); ++index) {
+    const RowReading& use = draft.reading->rows[index];
+    if (!use.holding) continue;
+    const auto add = [&](const std::string& negator, double amount) {
+      if (negator.empty()) return;
+      Negated& rows = negated[folded(negator)];
+      rows.is_cash = use.effect == Effect::kCash;
+      if (amount != 0) (amount > 0 ? rows.plain : rows.with_minus).push_back(index);
+    };
+    add(negator_of(draft, index), use.quantity ? use.quantity->approximate() : use.value.value_or(0));
+    const std::vector<Column>& columns = draft.table_of(use).columns;
+    for (std::size_t number = 0; number < columns.size(); ++number) {
+      if (columns[number].role != Role::kSubtract) continue;
+      if (const auto figure = figure_in(draft.sheet.rows[index].cell(number), draft.reading->decimal_mark))
+        add(columns[number].header + ":", figure->amount.approximate());
+    }
+  }
+  return negated;
+}
+
+}  // namespace
+
+void doubt_signs(Draft& draft) {
+  for (const auto& [negator, rows] : negated_rows(draft)) {
+    const std::string plus = negator + " positive";
+    const std::string minus = negator + " negative";
+    // Zeros settle only the sign that cannot mislead: none on a sale, and a minus on a debt.
+    const bool are_zeros = rows.plain.empty() && rows.with_minus.empty();
+    const bool most_have_minus = are_zeros ? rows.is_cash : rows.with_minus.size() > rows.plain.size();
+    const bool is_minus_usual =
+        draft.base.signs.contains(minus) || (most_have_minus && !draft.base.signs.contains(plus));
+    for (const std::size_t index : is_minus_usual ? rows.plain : rows.with_minus)
+      reopen_row(draft, index,
+                 "it is taken off, though its sign is not the usual one. Is it a reversal or a credit?");
+    const bool has_minus =
+        rows.plain.empty() == rows.with_minus.empty() ? is_minus_usual : rows.plain.empty();
+    draft.layout.signs.erase(has_minus ? plus : minus);
+    draft.layout.signs.insert(has_minus ? minus : plus);
+  }
+}
+
+}  // namespace kestrel::proposer
