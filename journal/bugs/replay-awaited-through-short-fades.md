@@ -23,6 +23,7 @@ A wait that ran as fast as reports were heard at their first airing gave one up 
 Spells that ran on through silence gave one up in 22 of 55 fades of 40 s.
 
 **Cost.** A terminal that loses a report in every second still waits a minute or more while the monitors are deaf.
+`OwnFade.NorDoesAReportThatIsLostInEverySecond` is a strict expected failure for that. The beacon would have to say how far back the replay reaches, which was not built.
 A shared link that flickers may now cost a gap. With 0.5 s down after each 1.4 s, a model tester's terminal gave up one hole where the earlier build's gave up none, and both fell 33 s behind.
 That was one pair of runs. In 20 simulated flickers the count of holes given up was the same with no calm counted at all, so the rule stays.
 

@@ -6,7 +6,7 @@
 
 **Fix.** The pages of the oldest scan that still lacks keys, and the page that it waits for, go after those of the other scans. The same sixteen end in 106 s.
 
-**Cost.** A later scan can lose a page to an earlier one, and waits a turn for it. A scan whose own pages do not fit is not helped, and may never end.
-No test shows that: of twelve lone scans of 600 to 1,400 such keys, eleven ended within 5 s and one was refused.
+**Cost.** A later scan can lose a page to an earlier one, and waits a turn for it. A scan whose own pages do not fit was not helped: three of four scans of 1,400 of the longest keys
+had not ended after a minute. One that keeps losing its own pages for four cycles is now refused, or shortened if it is a piece of a whole scan.
 
-**Test.** `LongKeys.ScansOfSeveralPagesEachDoNotWaitForOneAnotherForEver`.
+**Tests.** `LongKeys.ScansOfSeveralPagesEachDoNotWaitForOneAnotherForEver` and `LongestKeys.AScanWhoseOwnPagesDoNotFitIsAnsweredOrRefused`.

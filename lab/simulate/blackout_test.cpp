@@ -151,22 +151,29 @@ TEST(BunchedLink, AHoleThatNoReplayCoversIsGivenUpThoughTheMonitorsStayDeaf) {
   }
 }
 
+/// The monitors go deaf during a terminal's long fade, and short fades follow it.
+void expect_answer_between_fades(Duration apart, Duration length) {
+  Story story;
+  story.await_answer(15s);
+  story.run(10s);
+  story.deaf = true;
+  story.run(20s);
+  story.exchange.cluster().storm(1, kForEver);
+  story.run(5s);
+  const Time ended = story.now;
+  do {
+    ASSERT_LT(seconds(story.now - ended), 20) << "no answer with fades " << seconds(apart) << " s apart";
+    story.deaf = (story.now - ended) % apart >= apart - length;
+  } while (story.run(Story::kStep) == 0);
+  EXPECT_EQ(story.desk.status(story.now).gaps_abandoned, 1);
+}
+
 TEST(OwnFade, ShortFadesAfterItDoNotProlongTheWaitForAReplayThatMissesItsHole) {
-  for (const Duration apart : {5s, 10s}) {
-    Story story;
-    story.await_answer(15s);
-    story.run(10s);
-    story.deaf = true;
-    story.run(20s);
-    story.exchange.cluster().storm(1, kForEver);
-    story.run(5s);
-    const Time ended = story.now;
-    do {
-      ASSERT_LT(seconds(story.now - ended), 20) << "no answer with fades " << seconds(apart) << " s apart";
-      story.deaf = (story.now - ended) % apart >= apart - 500ms;
-    } while (story.run(Story::kStep) == 0);
-    EXPECT_EQ(story.desk.status(story.now).gaps_abandoned, 1);
-  }
+  for (const Duration apart : {5s, 10s}) expect_answer_between_fades(apart, 500ms);
+}
+
+TEST(OwnFade, NorDoesAReportThatIsLostInEverySecond) {
+  expect_failure("no answer with fades", [] { expect_answer_between_fades(900ms, 150ms); });
 }
 
 TEST(LongBlackout, NewReportsAirWithinTenSecondsOfAStormAtTheMonitors) {

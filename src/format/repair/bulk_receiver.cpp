@@ -112,8 +112,10 @@ BulkDecoder::Room BulkReceiver::room_of(wire::BulkStream stream) const {
   std::size_t for_long = most_running_bytes(cache);
   if (wire::holds_pages(stream))
     for_long = memory_.has_room_for_all && memory_.has_room_for_all() ? 0 : cache / kLongSumsDivisor;
-  return {copied_window_bytes(cache), cache / kShortSumsDivisor + for_long, for_long,
-          stream == wire::kQuickStream ? cache / kRecalledKeysDivisor : SIZE_MAX};
+  BulkDecoder::Room room{copied_window_bytes(cache), cache / kShortSumsDivisor + for_long, for_long};
+  if (stream == wire::kQuickStream) room.recalled = cache / kRecalledKeysDivisor;
+  if (stream == wire::kFlatStream && memory_.lasting_page_bytes) room.recalled = memory_.lasting_page_bytes();
+  return room;
 }
 
 std::size_t BulkReceiver::usual_solving_bytes() const {

@@ -18,6 +18,8 @@ struct ReceiverMemory {
   std::function<bool(const wire::BlockLabel&)> follows;
   /// Whether it has any use for a stream just now. The packets of any other are dropped unread.
   std::function<bool(wire::BulkStream)> wants;
+  /// How many bytes of the flat stream's latest pages the cache is sure to keep for as long as a sum runs.
+  std::function<std::size_t()> lasting_page_bytes;
 };
 
 class BulkReceiver {

@@ -27,8 +27,8 @@ class ReportReceiver {
   [[nodiscard]] std::optional<Duration> repair_time(Section section) const;
   /// Drops the packets that wait for their block.
   void shed() {
-    rows_.shed(0);
-    sums_.shed(0);
+    rows_.give_way();
+    sums_.give_way();
   }
   /// Without the streams'.
   [[nodiscard]] std::size_t own_bytes() const {

@@ -4,7 +4,6 @@
 
 #include <random>
 
-#include "expected_failure.h"
 #include "format/repair/stream_record.h"
 
 namespace kestrel::repair {
@@ -623,7 +622,7 @@ TEST_F(LargeReports, TheDigestsOfRowsThatWereLostLongAgoGiveWayInAFullCache) {
   now += 900ms;
   hear_frames(next());
   receiver.shed();
-  expect_failure("they stay", [&] { EXPECT_LT(receiver.own_bytes(), 32'000) << "they stay"; });
+  EXPECT_LT(receiver.own_bytes(), 32'000);
 }
 
 TEST_F(LargeReports, TakeNoForgedRow) {

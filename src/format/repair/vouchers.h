@@ -75,6 +75,14 @@ class Vouchers {
     for (; early_bytes_ > bytes; early_.pop_front())
       early_bytes_ -= sizeof(Early) + early_.front().row.size();
   }
+  /// For a full cache. Drops all that wait, and the vouchers that only a much slower line could still redeem.
+  void give_way() {
+    shed(0);
+    for (; run_bytes_ > kLeastRunBytes && runs_.size() > kRunsOnTheirWay &&
+           runs_.back().heard - runs_.front().heard > kLongestWait / 2;
+         runs_.pop_front())
+      run_bytes_ -= runs_.front().memory_bytes();
+  }
   void forget_runs() {
     runs_.clear();
     run_bytes_ = 0;
@@ -87,6 +95,8 @@ class Vouchers {
 
  private:
   static constexpr std::size_t kRunsOnTheirWay = 2;
+  /// Dropping these would free little, and in heavy loss a slow link needs them.
+  static constexpr std::size_t kLeastRunBytes = 10'000;
   /// For a seal that must be solved for, or a slower line.
   static constexpr Duration kLongestWait = std::chrono::seconds(1);
 

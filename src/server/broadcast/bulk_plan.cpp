@@ -14,10 +14,10 @@ namespace {
 constexpr std::pair kWindowSeconds{16.0, 8.0};
 /// Likewise: the code bears this much more loss than is usual.
 constexpr std::pair kLossMargin{0.168, 0.135};
-/// Just beyond the cache sums take only a sixth, and no memory is spare. With a longer window, a terminal
-/// that starts in 10% loss never catches up.
+/// Just beyond the cache no memory is spare for a backlog. With fewer sums than this, a terminal that starts
+/// in 10% loss never catches up.
 constexpr double kMostCachesNear = 1.5;
-constexpr Duration kNearWindow = std::chrono::seconds(4);
+constexpr double kNearLossMargin = 0.23;
 /// Rows take so long to turn that their reads cannot spare the air, and terminals must add up all their sums.
 constexpr double kRowsLossMargin = 0.078;
 /// The live code needs no sums, so it bears whatever the manifests do.
@@ -71,7 +71,7 @@ BulkPlan plan_streams(const AirSettings& settings, std::span<const wire::DiskPla
   for (const wire::BulkStream stream : {wire::kQuickStream, wire::kFlatStream}) {
     const double kept = std::min(bytes[stream], room_for_pages);
     room_for_pages -= kept;
-    if (caches > 1 && caches < kMostCachesNear) plans[stream].window = kNearWindow;
+    if (caches > 1 && caches < kMostCachesNear) plans[stream].loss = settings.design_loss + kNearLossMargin;
     if (gusts && caches < 1) plans[stream].window = kWindowInGust;
     plans[stream].window_bytes =
         std::clamp(static_cast<std::size_t>(kept * kShareOfKeptPages), copied, wire::kMostStreamWindowBytes);

@@ -4,7 +4,6 @@
 
 #include <random>
 
-#include "expected_failure.h"
 #include "format/repair/air_receiver.h"
 
 namespace kestrel::broadcast {
@@ -223,7 +222,7 @@ TEST_F(Bulk, AReceiverThatIsShortOfTimeLosesNothingNearTheCache) {
   send(3s);
   receiver.set_short_of_time(false);
   send(12s);
-  expect_failure("missing()", [&] { EXPECT_EQ(missing(), 0); });
+  EXPECT_EQ(missing(), 0);
 }
 
 TEST_F(Bulk, MendsAsLongAFadeNearTheCacheAsFarBeyondIt) {
@@ -236,7 +235,7 @@ TEST_F(Bulk, MendsAsLongAFadeNearTheCacheAsFarBeyondIt) {
   };
   EXPECT_EQ(lost_in_a_fade(), 0);
   disks.back().bytes = 62'000'000;
-  expect_failure("lost_in_a_fade()", [&] { EXPECT_EQ(lost_in_a_fade(), 0); });
+  EXPECT_EQ(lost_in_a_fade(), 0);
 }
 
 TEST_F(Bulk, ABurstCostsNoRowsBesidesThoseThatItTakes) {

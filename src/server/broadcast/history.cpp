@@ -137,7 +137,8 @@ void History::follow(const HistoryPlan& plan, Duration life, bool sending, Insta
   if (!sending || plan.groups == 0) first = {latest_};
   shorten_queue(plan.air * seconds(life) * kLongestQueueInLife, now);
   Cursor& repeat = cursors_[kRepeat];
-  if (!sending || plan.repeat_air <= 0) repeat = {delayed_};
+  if (plan.repeat_air > 0) repeating_at_ = latest_;
+  if (!sending || !will_repeat()) repeat = {delayed_};
   if (repeat.version < expired_) repeat = {expired_};
   const Version unneeded = std::min(airs_after(), version_at(now - kStandbyReach));
   while (oldest() < unneeded) entries_.pop_front();
@@ -206,7 +207,7 @@ std::optional<Bytes> History::next(Pass pass, Instant now, std::size_t target_by
 
 Version History::airs_after() const {
   const Version first = cursors_[kFirstAiring].version;
-  if (plan_.repeat_air <= 0) return first;
+  if (!will_repeat()) return first;
   return std::max(oldest(), std::min({first, cursors_[kRepeat].version, delayed_}));
 }
 

@@ -79,6 +79,10 @@ class History {
   [[nodiscard]] double backlog() const;
   /// Gives up those of the other section, then those of the first group, and only then those of the keys.
   void shorten_queue(double most_bytes, Instant now);
+  /// A burst that is shorter than the delay of the second airing only puts that off.
+  [[nodiscard]] bool will_repeat() const {
+    return plan_.repeat_air > 0 || (plan_.groups != 0 && repeating_at_ > delayed_);
+  }
   [[nodiscard]] Version oldest() const { return latest_ - entries_.size(); }
   [[nodiscard]] Version version_at(Instant time) const;
   Bytes write(Pass pass, Version through, std::size_t target_bytes);
@@ -90,6 +94,7 @@ class History {
   std::array<Cursor, 2> cursors_;  ///< By pass.
   Version delayed_ = 0;            ///< The last version that is due for its second airing.
   Version expired_ = 0;            ///< The last that is older than any snapshot.
+  Version repeating_at_ = 0;       ///< The latest when the plan last had air for a second airing.
   HistoryPlan plan_;
   bool sending_ = false;
   bool gave_up_ = false;

@@ -175,6 +175,20 @@ TEST_F(OldValues, AirAgainAfterAnyShortFadeWhereThereIsRoom) {
   }
 }
 
+TEST_F(OldValues, OfAShortBurstAirAgainOnceItHasPassed) {
+  plan.repeat_air = 400'000;
+  run(kLife, 10);
+  const Version first = store.version();
+  const double usual = std::exchange(plan.repeat_air, 0);
+  run(3800ms, 10);
+  const Version last = store.version();
+  EXPECT_LT(history.airs_after(), first);
+  heard = {};
+  plan.repeat_air = usual;
+  run(kLife, 10);
+  for (Version at = first; at <= last; ++at) ASSERT_GT(heard[kNames].airings[at], 0) << at - first;
+}
+
 TEST_F(OldValues, OfDifferencesAirOnlyInARepeatThatIsCalledComplete) {
   forms = {};
   plan.repeat_air = 2e6;

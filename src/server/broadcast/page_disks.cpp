@@ -117,6 +117,7 @@ void PageDisks::follow(const AirPlan& plan) {
 
 void PageDisks::start(const Bookmark& bookmark, Instant now) {
   rows_.start(bookmark.row_wait);
+  if (bookmark.table != 0 && !live_) table_choice_.inherit();
   const bool has_its_table = live_ && live_->table().name() == bookmark.table;
   for (const Disk disk : kTurningDisks) {
     const Bookmark::Turn turn = disk != kLiveDisk || has_its_table ? bookmark.turns[disk] : Bookmark::Turn();

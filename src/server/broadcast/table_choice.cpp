@@ -189,8 +189,9 @@ std::optional<TablePointer> TableChoice::review(const AirSettings& settings, con
   until_review_ = kReviewInterval;
 
   const GroupSet groups = present != nullptr ? present->table().groups() : 0;
-  TablePointer best = lay_out(settings, market, groups, kOtherSection);
-  if (!best) best = lay_out(settings, market, groups, kFirstSection);
+  const GroupSet staying = std::exchange(inherited_, false) && groups == 0 ? ~GroupSet{0} : groups;
+  TablePointer best = lay_out(settings, market, staying, kOtherSection);
+  if (!best) best = lay_out(settings, market, staying, kFirstSection);
   if (!best && present == nullptr) return std::nullopt;
   if (best && present != nullptr && !cannot_air && best->groups() == groups) {
     const bool is_worn = static_cast<double>(present->spilled_records()) >

@@ -21,6 +21,9 @@ class TableChoice {
   void committed(const Layout& layout, const Changes& changes);
   void settle(Duration elapsed);
 
+  /// The last sender had a table that this one has not heard. The next review then judges as if it stood.
+  void inherit() { inherited_ = true; }
+
   struct Market {
     std::span<const double> group_bytes;  ///< As pages.
     GroupSet taken = 0;                   ///< Those that air in some third way.
@@ -38,6 +41,7 @@ class TableChoice {
 
   const store::Store& store_;
   std::vector<Meter> unmasked_;  ///< By group: the records that change other than by masks.
+  bool inherited_ = false;
   /// At first it is long enough to see how the groups change.
   Duration until_review_ = std::chrono::seconds(2);
 };

@@ -21,6 +21,11 @@ constexpr int kPagesBetweenTrims = 8;
 /// Cuts take time, and end the chance to pin an earlier version. None is made while this share is free.
 constexpr double kAmpleShare = 1.0 / 64;
 
+/// Sums over pages must be kept running from before those are evicted. This is longer than any of them runs,
+constexpr Duration kForesight = 24s;
+/// and they then take this share of the cache from the pages too.
+constexpr double kRunningSumsShare = 1.0 / 16;
+
 // When memory is short, these are the shares of the cache that each may take ahead of pages.
 
 /// Holes between pages. Closing them takes a pass over every page, so more may gather between two passes
@@ -61,6 +66,19 @@ GroupSet CachePolicy::groups_with_room() const {
 }
 
 bool CachePolicy::has_lately_evicted(Instant now) const { return evicted_ && now - *evicted_ < kLately; }
+
+std::size_t CachePolicy::lasting_page_bytes() const {
+  if (holds_.empty() || !has_lately_evicted(tidied_)) return SIZE_MAX;
+  std::size_t bytes = 0;
+  for (GroupSet groups = groups_of(kOtherSection) & layout_.all_groups(); groups != 0;)
+    bytes += pages_.table(take_lowest(groups)).page_bytes();
+  std::size_t taken = share_of(share_, kRunningSumsShare);
+  for (const ReportRing& ring : rings_) {
+    const Version lately = std::min(ring.head() - ring.tail(), disks_.versions_in(kUsualPageLag));
+    taken += ring.bytes_between(ring.head() - lately, ring.head()) * (kForesight / kUsualPageLag);
+  }
+  return bytes - std::min(bytes, taken);
+}
 
 bool CachePolicy::lacks_pages(GroupSet groups) const {
   while (groups != 0) {

@@ -83,6 +83,10 @@ class CachePolicy {
   [[nodiscard]] std::size_t memory_bytes() const;
   /// Whether the market's pages are smaller than the cache.
   [[nodiscard]] bool has_room_for_all() const { return groups_with_room() == layout_.all_groups(); }
+  /// How much of the other section's pages will be left once open snapshots have held their reports for a
+  /// while
+  /// longer. There is no bound unless those evict pages.
+  [[nodiscard]] std::size_t lasting_page_bytes() const;
   /// Whether no saving can bring the terminal within its limit.
   [[nodiscard]] bool models_pass_limit() const { return reader_.memory_bytes() > cache_bytes_; }
   [[nodiscard]] bool lacks_pages(GroupSet groups) const;

@@ -68,6 +68,8 @@ std::optional<Pending> AnswerGate::reception_trouble(const Touched& touched, Ins
     if (clock_.heard() && channel.is_at(version, all_groups, now)) continue;
     Pending trouble =
         channels_.seat().trouble(index, now).value_or(channel.reception_trouble(all_groups, now));
+    if (channels_.excused().has(index) && channel.is_at(channel.tuner().version(), all_groups, now))
+      trouble = {.reason = "catching up with its reports, which queue at the sender"};
     const std::shared_ptr<const Schema>& schema = channels_.feed().schema();
     if (schema && index < schema->channels.names.size())
       trouble.reason = fmt::format("channel {}: {}", schema->channels.name(index), trouble.reason);

@@ -81,6 +81,8 @@ Pending HeardChannel::progress(const Read& read, const std::optional<Pending>& h
   } else if (tuner_.outdated(now)) {
     pending.condition = Condition::kUnknownFormat;
     pending.reason = kNewerCoding;
+  } else if (signal_.is_weak()) {
+    pending.reason += ", through packet loss that spoils nearly every report";
   }
   return pending;
 }

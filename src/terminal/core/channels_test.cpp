@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "expected_failure.h"
 #include "terminal/core/test_channel_rig.h"
 
 namespace kestrel::terminal_testing {
@@ -33,6 +34,14 @@ class Channels : public testing::Test, protected ChannelRig {
     for (Carrier& carrier : carriers) carrier.loss = 0;
   }
 
+  void rename_bonds(std::size_t bytes) {
+    std::vector<Command> names;
+    for (std::size_t number = 100; number < 300; ++number)
+      names.push_back(set_name(key('B', number), noise(random, bytes)));
+    commit(names);
+  }
+
+  std::mt19937_64 random{3};  // NOLINT(cert-*): tests must repeat
   Version latest = 0;
 };
 
@@ -106,13 +115,7 @@ TEST_F(Channels, OneWhoseReportsQueueAtTheSenderIsWaitedFor) {
   clear_skies();
   const core::ReadId both = terminal->open(across("AB"));
   run(10s);
-  std::mt19937_64 random(3);  // NOLINT(cert-*): tests must repeat
-  for (int batch = 0; batch < 5; ++batch) {
-    std::vector<Command> names;
-    for (std::size_t number = 100; number < 300; ++number)
-      names.push_back(set_name(key('B', number), noise(random, 500)));
-    commit(names);
-  }
+  for (int batch = 0; batch < 5; ++batch) rename_bonds(500);
   EXPECT_EQ(answered_share(both, 2500ms), 1);
   EXPECT_GT(wall() - await(both, 0s).value().time, 2s);
   EXPECT_EQ(answered_share(both, 5s), 1);
@@ -123,14 +126,39 @@ TEST_F(Channels, SoIsOneWhoseCarrierIsLateAsWell) {
   carriers[1].delay = 1150ms;
   const core::ReadId both = terminal->open(across("AB"));
   run(10s);
-  std::mt19937_64 random(3);  // NOLINT(cert-*): tests must repeat
   for (int batch = 0; batch < 12; ++batch) {
-    std::vector<Command> names;
-    for (std::size_t number = 100; number < 300; ++number)
-      names.push_back(set_name(key('B', number), noise(random, 1000)));
-    commit(names);
+    rename_bonds(1000);
     EXPECT_EQ(answered_share(both, 2130ms), 1) << pending.reason;
   }
+}
+
+TEST_F(Channels, TheQueueOfOneThatNobodyReadsHoldsUpNoAnswer) {
+  clear_skies();
+  const core::ReadId others = terminal->open(across("AD"));
+  run(10s);
+  for (int batch = 0; batch < 7; ++batch) rename_bonds(500);
+  for (int step = 0; step < 500; ++step, run(5ms)) {
+    ASSERT_LT(wall() - await(others, 0s).value().time, step < 200 ? 1s : 200ms);
+    ASSERT_EQ(status().condition, core::Condition::kLive);
+    ASSERT_EQ(status(1).condition.value().condition, core::Condition::kLive);
+  }
+  EXPECT_EQ(answered_share(others, 5ms), 1);
+  const core::ReadId both = terminal->open(across("AB"));
+  EXPECT_FALSE(await(both, 0s));
+  EXPECT_EQ(pending.condition, core::Condition::kCollecting);
+  EXPECT_TRUE(await(both, 5s)) << pending.reason;
+  EXPECT_EQ(answered_share(both, 3s), 1);
+  EXPECT_EQ(status().gaps, 0U);
+}
+
+TEST_F(Channels, NorDoesThatOfOneWhichAnotherReadTouches) {
+  clear_skies();
+  ASSERT_TRUE(await(terminal->open(across("B"))));
+  run(10s);
+  for (int batch = 0; batch < 7; ++batch) rename_bonds(500);
+  run(2500ms);
+  const Duration age = wall() - read(across("AD"), 0s).value().time;
+  expect_failure("held up", [&] { EXPECT_LT(age, 1500ms) << "it is held up"; });
 }
 
 TEST_F(Channels, OneThatIsAheadHasAGapAsSoonAsItMissesAVersion) {

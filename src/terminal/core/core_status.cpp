@@ -7,11 +7,11 @@ Pending condition_of(ChannelSet channels, const AnswerGate& gate, Instant now) {
   return gate.hindrance({{channels}}, now).value_or(Pending{Condition::kLive, "live"});
 }
 
-/// Those that reads can touch. A channel that is still being filled, or that the seat lacks, says nothing of
-/// the terminal's health.
+/// Those that reads can touch. A channel that is still being filled, that is excused, or that the seat lacks,
+/// says nothing of the terminal's health.
 ChannelSet channels_in_use(const HeardChannels& channels) {
   if (channels.heard().size() == 1) return channels.heard();
-  ChannelSet used = channels.heard() - channels.seat().unpaid();
+  ChannelSet used = channels.heard() - channels.seat().unpaid() - channels.excused();
   if (channels.feed().schema()) used = used & channels.router_at(channels.head())->channels_of({});
   return used.empty() ? channels.heard() : used;
 }
@@ -83,7 +83,8 @@ std::vector<CoreChannelStatus> channel_statuses(const HeardChannels& channels, c
     status.name = schema->channels.name(index);
     const HeardChannel* channel = channels.find(index);
     if (channel == nullptr) continue;
-    status.condition = condition_of(ChannelSet::only(index), gate, now);
+    const ChannelIndex judged = channels.excused().has(index) ? channels.lead().index() : index;
+    status.condition = condition_of(ChannelSet::only(judged), gate, now);
     status.version = channel->tuner().version();
     status.cycle = channel->tuner().beacon().cycle;
     status.gaps = channels.feed().gaps().gaps_in(index);

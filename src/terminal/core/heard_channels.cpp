@@ -7,6 +7,7 @@ namespace {
 
 /// The reports that wait for a late channel may take this part of the memory.
 constexpr std::size_t kHeldReportsDivisor = 4;
+constexpr Duration kLatelyRead = std::chrono::minutes(1);
 constexpr Duration kMovesInterval = std::chrono::milliseconds(500);
 
 }  // namespace
@@ -87,10 +88,18 @@ void HeardChannels::receive(ByteView datagram, Instant arrival) {
   for (HeardChannel& channel : channels_) channel.tuner().receive(datagram, arrival);
 }
 
+ChannelSet HeardChannels::unread(Instant now) const {
+  ChannelSet read;
+  for (const HeardChannel& channel : channels_) {
+    if (channel.reads().last_read() >= now - kLatelyRead) read.add(channel.index());
+  }
+  return read.empty() ? read : heard_ - read;
+}
+
 void HeardChannels::move_on(Instant now) {
   std::size_t held = 0;
   for (const Tuner* tuner : tuners_) held += tuner->held_bytes();
-  version_.move_on(tuners_, held > feed_.settings().cache_bytes / kHeldReportsDivisor, now);
+  version_.move_on(tuners_, held > feed_.settings().cache_bytes / kHeldReportsDivisor, unread(now), now);
 }
 
 void HeardChannels::flush(Instant now) {

@@ -20,6 +20,8 @@ class HeardChannels final : FeedListener {
   [[nodiscard]] auto begin() const { return channels_.begin(); }
   [[nodiscard]] auto end() const { return channels_.end(); }
   [[nodiscard]] ChannelSet heard() const { return heard_; }
+  /// As in CommonVersion. A read of one has it catch up, and it says nothing of the terminal's health.
+  [[nodiscard]] ChannelSet excused() const { return version_.excused(); }
   /// Null if it is not heard.
   [[nodiscard]] HeardChannel* find(ChannelIndex index) const {
     return heard_.has(index) ? by_index_[index] : nullptr;
@@ -66,6 +68,8 @@ class HeardChannels final : FeedListener {
   void add(ChannelSet channels);
   /// The feed has these channels, so a terminal that hears all must hear them.
   void discover(ChannelSet channels);
+  /// Those that nobody has read lately, while somebody has read others.
+  [[nodiscard]] ChannelSet unread(Instant now) const;
   void move_on(Instant now);
   void share_out();
   /// Tells each channel whether the ranges that are read repeatedly are a small part of the whole market.

@@ -354,6 +354,18 @@ TEST(LiveCodeChoice, TakesNoiseFarBeyondTheCacheUntilItsChangesAreNoLongerMasks)
   EXPECT_TRUE(rig.read({.keys = rig.some_keys(40, 250'000)}, 60s));
 }
 
+TEST(LiveCodeChoice, StandsAfterARestartThoughTheMarketIsTooSmallToEnterIt) {
+  Rig before(noisy_store(250'000, 18), 2'000'000);
+  before.run(5s);
+  ASSERT_EQ(live_groups_of(before), only(kNames));
+  Rig after(noisy_store(250'000, 18), 2'500'000);
+  after.broadcaster.stand_down();
+  after.broadcaster.keep_bookmark(before.broadcaster.bookmark());
+  after.broadcaster.take_over(2, 0, after.now);
+  after.run(15s);
+  EXPECT_EQ(live_groups_of(after), only(kNames));
+}
+
 TEST(LiveCodeChoice, LeavesAsPagesWhatIsNearTheCacheOrCompressesOrIsTooWideOrSlowToSolveFor) {
   Rig near(noisy_store(150'000, 18), 2'000'000);
   Rig slow(noisy_store(250'000, 18), 2'000'000, 800'000);

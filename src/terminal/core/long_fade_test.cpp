@@ -38,5 +38,13 @@ TEST(LongFade, APinByTimeLastsTwoRealCyclesWhileRepairCoversTheFade) {
   expect_failure("older than two cycles", [&] { EXPECT_TRUE(rig.await(read, 0s)) << rig.pending.reason; });
 }
 
+// No answer may be older than 160 s, and the reports alone cannot give a record that has not changed.
+TEST(LongTurn, ASnapshotEndsThoughItsRecordsTakeLongerToAirThanItMayLive) {
+  Rig rig(noisy_store(12'000, 1000), 1'000'000, 500'000);
+  ASSERT_TRUE(rig.read({.keys = {numbered_key(1)}, .fields = {{"bid"}}}, 3min)) << rig.pending.reason;
+  const core::Query query{.keys = rig.some_keys(100, 12'000), .pin = rig.pin()};
+  expect_failure("older than two cycles", [&] { EXPECT_TRUE(rig.read(query, 10min)) << rig.pending.reason; });
+}
+
 }  // namespace
 }  // namespace kestrel::terminal_testing

@@ -142,6 +142,22 @@ TEST_F(LongKeys, WatchesThatNeedMorePagesThanFitAreRefusedAndLeaveRoomForAScan) 
   EXPECT_TRUE(rig.read({.prefix = series(kSeries - 1), .limit = 2}, 30s)) << rig.pending.reason;
 }
 
+TEST(LongestKeys, AScanWhoseOwnPagesDoNotFitIsAnsweredOrRefused) {
+  std::mt19937_64 random(3);  // NOLINT(cert-*): tests must repeat
+  store::StoreBuilder builder(quote_schema());
+  for (std::size_t number = 0; number < 6000; ++number) {
+    std::string key = numbered_key(number);
+    while (key.size() < kMaxKeyBytes) key += static_cast<char>('a' + random() % 26);
+    builder.add({key, std::int64_t{1}, {}, {}});
+  }
+  Rig rig(builder.finish(), kSmallCacheBytes);
+  rig.run(15s);
+  for (const std::size_t from : {0, 3000, 1500, 4500}) {
+    if (rig.read({.prefix = "K", .limit = 1400, .after = numbered_key(from)}, 1min)) continue;
+    EXPECT_EQ(rig.pending.condition, core::Condition::kRefused) << from << ": " << rig.pending.reason;
+  }
+}
+
 class LargeModels : public LongKeys {
  public:
   LargeModels() : LongKeys(7) {}

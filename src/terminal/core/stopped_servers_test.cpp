@@ -71,6 +71,20 @@ TEST(SignalWatch, CallsASignalWeakOnlyIfPacketsGoOnArrivingAfterTheLastBlock) {
   }
 }
 
+TEST(SignalWatch, CallsASignalWeakThoughItsPacketsComeSecondsApart) {
+  core::SignalWatch watch;
+  wire::ReceiverCounters counters{.datagrams = 1, .blocks = 1};
+  Instant now(1000s);
+  watch.observe(counters, 0, now);
+  for (int packet = 0; packet < 4; ++packet) {
+    ++counters.datagrams;
+    ++counters.blocks_lost;
+    watch.observe(counters, 0, now += 2500ms);
+    EXPECT_EQ(watch.trouble(now).value_or(core::Pending()).reason.starts_with("the signal is too weak"),
+              packet > 0);
+  }
+}
+
 TEST(SignalWatch, DoesNotCallTheFirstPacketsAfterACrashAWeakSignal) {
   core::SignalWatch watch;
   wire::ReceiverCounters counters;

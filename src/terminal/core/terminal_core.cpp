@@ -236,7 +236,7 @@ std::uint64_t TerminalCore::gaps() const { return parts_->feed.gaps().gaps(); }
 
 Standing TerminalCore::standing(Touched touched, Instant now) const {
   const Parts& parts = *parts_;
-  if (touched.channels().empty()) touched.sections.fill(parts.channels.heard());
+  if (touched.channels().empty()) touched.sections.fill(parts.channels.heard() - parts.channels.excused());
   return {parts.gate.hindrance({.sections = {touched.channels()}, .pinned = touched.pinned}, now),
           parts.feed.lineage().number(), parts.feed.gaps().last_gap(touched),
           parts.gate.oldest_allowed(touched)};

@@ -1,7 +1,6 @@
 // A broadcaster and a terminal under fades and heavy loss.
 #include <gmock/gmock.h>
 
-#include "expected_failure.h"
 #include "terminal/core/test_traffic.h"
 
 namespace kestrel::terminal_testing {
@@ -135,6 +134,21 @@ TEST_F(Weather, PagesLostInAFadeAreSaidToTakeAnotherTurn) {
   EXPECT_THAT(rig.pending.reason, HasSubstr("fades"));
 }
 
+TEST(SteadyLoss, CostsNoPageWhileASnapshotsReportsEvictThoseThatSumsCover) {
+  constexpr std::size_t kMarket = 60'000;
+  Rig rig(noisy_store(kMarket, 400), 6'000'000);
+  rename_too(rig, 10, 400, kMarket);
+  rig.run(80s);
+  rig.loss = 0.06;
+  rig.run(20s);
+  ASSERT_TRUE(rig.read({.keys = {numbered_key(1)}, .fields = {{"bid"}}, .pin = rig.pin()}, 5s));
+  const std::int64_t lost = rig.status().receiver.bulk_bytes_lost;
+  rig.run_until([&] { return rig.status().page_bytes < 2'000'000; }, 1s);
+  rig.loss = 0;
+  rig.run(15s);
+  EXPECT_LT(rig.status().receiver.bulk_bytes_lost - lost, 5000);
+}
+
 void lose_nearly_every_seal(Rig& rig) {
   rig.loss = 0.9;
   rig.drops = [had = std::set<wire::PacketId>()](ByteView datagram) mutable {
@@ -147,10 +161,8 @@ TEST_F(Weather, ASignalTooWeakForAnyReportIsNamedWithoutABreak) {
   lose_nearly_every_seal(rig);
   const core::ReadId read = open_records();
   ASSERT_FALSE(rig.await(read, 10s));
-  expect_failure("packet loss", [&] {
-    for (int step = 0; step < 600 && !rig.await(read, 100ms); ++step)
-      ASSERT_THAT(rig.pending.reason, HasSubstr("packet loss"));
-  });
+  for (int step = 0; step < 600 && !rig.await(read, 100ms); ++step)
+    ASSERT_THAT(rig.pending.reason, HasSubstr("packet loss"));
 }
 
 TEST_F(Weather, ASignalTooWeakForAnyReportIsNamed) {

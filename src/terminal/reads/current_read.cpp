@@ -58,9 +58,9 @@ bool CurrentRead::regain_reserve() {
 }
 
 bool CurrentRead::shorten(LocalCache& cache) {
-  if (!lower_limit(entries_.size() / 2)) return false;
+  if (!lower_limit((entries_.empty() ? query().limit : entries_.size()) / 2)) return false;
   std::vector<Entry*> kept = entries_;
-  kept.resize(query().limit);
+  kept.resize(std::min(kept.size(), query().limit));
   for (const Entry* entry : kept) cache.tracked().keys().hold(entry->first, choice()->groups);
   hold(cache, std::move(kept));
   more_ = true;

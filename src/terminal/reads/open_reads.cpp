@@ -31,6 +31,9 @@ constexpr std::size_t kSmallReadDivisor = 16;
 /// Watches within this part of the cache stay whatever is arriving, since that will soon have passed.
 constexpr std::size_t kSafeWatchesDivisor = 4;
 
+/// A scan that keeps losing its own pages of keys may yet be lucky, but is not left to try for longer.
+constexpr int kCyclesToFit = 4;
+
 /// What trails usually may track: a small share of a large cache, and a few portfolios in a small one.
 constexpr std::size_t trail_bytes(std::size_t most_bytes) {
   return std::max(most_bytes / 16, std::min<std::size_t>(most_bytes / 2, 800'000));
@@ -65,6 +68,7 @@ void OpenReads::check_size(Query& query) const {
 
 ReadId OpenReads::add(Query query, std::optional<TrailStep> step) {
   check_size(query);
+  note_read(query);
   Open open{.step = step};
   if (open.step && trails_.is_standing(*open.step)) open.trail = TrailWork::kDue;
   if (open.trail == TrailWork::kDue || is_worth_tracking(query)) {
@@ -265,6 +269,14 @@ void OpenReads::protect_scans(LocalCache& cache) {
   cache.protect(std::move(pages), std::move(needed));
 }
 
+void OpenReads::shorten_or_refuse(Open& open, LocalCache& cache) {
+  if (!open.read->shorten(cache)) return refuse_as_crowded(open, cache);
+  if (open.before) std::exchange(open.before, nullptr)->detach(&cache);
+  open.outgrew_cache.reset();
+  recount(open);
+  protect_scans(cache);
+}
+
 bool OpenReads::refuse_some(LocalCache& cache, bool watch, std::size_t excess, std::size_t allowed) {
   if (excess == 0) return false;
   std::vector<std::pair<Open*, std::size_t>> sizes;
@@ -281,13 +293,7 @@ bool OpenReads::refuse_some(LocalCache& cache, bool watch, std::size_t excess, s
   std::size_t freed = 0;
   for (const auto& [open, size] : std::views::reverse(sizes)) {
     if (size < half_the_mean) continue;
-    if (!open->read->shorten(cache)) {
-      refuse_as_crowded(*open, cache);
-    } else {
-      if (open->before) std::exchange(open->before, nullptr)->detach(&cache);
-      recount(*open);
-      protect_scans(cache);
-    }
+    shorten_or_refuse(*open, cache);
     freed += size;
     if (freed >= std::min(excess, total - allowed)) break;
   }
@@ -407,9 +413,9 @@ bool OpenReads::give_up_followed_page(LocalCache& cache) {
     watched.insert(pages.begin(), pages.end());
     newest = &open;
   }
+  const std::size_t most_pages_bytes = std::max(kLeastRoom / 2, cache.capacity() / kSafeWatchesDivisor);
   // A watch never lets its pages go, so other reads would wait for ever behind too many of them.
-  if (newest != nullptr && cache.followed().memory_bytes(watched) >
-                               std::max(kLeastRoom / 2, cache.capacity() / kSafeWatchesDivisor)) {
+  if (newest != nullptr && cache.followed().memory_bytes(watched) > most_pages_bytes) {
     refuse_as_crowded(*newest, cache);
     return true;
   }
@@ -423,8 +429,16 @@ bool OpenReads::give_up_followed_page(LocalCache& cache) {
     spared.insert(needs.pages.begin(), needs.pages.end());
     spared.merge(cache.followed().covering(needs.key.value_or("")));
   }
-  return cache.followed().drop_newest(spared) || cache.followed().drop_newest(watched) ||
-         cache.followed().drop_newest({});
+  if (cache.followed().drop_newest(spared)) return true;
+  if (oldest != reads_.end() && cache.followed().memory_bytes(spared) > most_pages_bytes) {
+    Open& open = oldest->second;
+    open.outgrew_cache = open.outgrew_cache.value_or(maintained_);
+    if (maintained_ - *open.outgrew_cache > kCyclesToFit * cache.disks().cycle()) {
+      shorten_or_refuse(open, cache);
+      return true;
+    }
+  }
+  return cache.followed().drop_newest(watched) || cache.followed().drop_newest({});
 }
 
 bool OpenReads::free_arriving(LocalCache& cache) {
@@ -472,6 +486,7 @@ void OpenReads::maintain(LocalCache& cache, const wire::BeaconFrame& beacon, Ins
   work_on_pinned_reads(cache, now);
   const bool is_crowded = watched_bytes(cache) > cache.capacity() / 3;
   for (auto& [id, open] : reads_) {
+    note_read(open.read->query());
     // A scan of the newest version is redone only when it is asked for its answer, or to free its spare keys.
     const bool freed = is_crowded && open.read->give_up_spare(cache);
     if (freed || (open.pinned == nullptr && !open.read->query().prefix)) work(open, cache);

@@ -85,6 +85,8 @@ class OpenReads {
   [[nodiscard]] bool outlived(ReadId id, Instant now) const;
   [[nodiscard]] bool is_gathering(PinId pin, LocalCache& cache) { return trails_.is_gathering(pin, cache); }
   [[nodiscard]] std::uint64_t completions() const { return completions_; }
+  /// When one that names keys was last open.
+  [[nodiscard]] std::optional<Instant> last_read() const { return last_read_; }
   /// How many tracked keys belong to reads that are not watches.
   [[nodiscard]] std::size_t unwatched_keys() const { return unwatched_keys_; }
   /// What watches hold besides their tracked keys.
@@ -107,7 +109,8 @@ class OpenReads {
     bool noted = false;     ///< The cache has been told which part of the market it reads.
     std::optional<Version> awaited_in_vain;
     Instant awaited_since;
-    Instant worked;  ///< When it last had a turn, to within a drain.
+    std::optional<Instant> outgrew_cache;  ///< When its own pages of keys first had to go.
+    Instant worked;                        ///< When it last had a turn, to within a drain.
     // Its part of the three totals.
     std::size_t unwatched_keys = 0;
     std::size_t watch_bytes = 0;
@@ -134,6 +137,9 @@ class OpenReads {
   /// `allowed`. Returns whether it refused any.
   bool refuse_some(LocalCache& cache, bool watch, std::size_t excess, std::size_t allowed);
   void refuse_as_too_large(Open& open, LocalCache& cache);
+  void note_read(const Query& query) {
+    if (query.prefix || !query.keys.empty()) last_read_ = maintained_;
+  }
   void note_cut();
   /// Gives reserves back once the reads that crowded them out have ended, or else after a while.
   void regain_reserves(LocalCache& cache);
@@ -142,6 +148,8 @@ class OpenReads {
   /// Stops following a page of keys, or refuses a watch if watches have too many. Returns whether it did.
   bool give_up_followed_page(LocalCache& cache);
   void refuse_as_crowded(Open& open, LocalCache& cache);
+  /// The same, unless it is a piece of a scan that can go on with fewer keys.
+  void shorten_or_refuse(Open& open, LocalCache& cache);
   /// Refuses a large read whose growth takes the decoded copies of all reads past the largest answer.
   void recount_or_refuse(Open& open, LocalCache& cache);
   /// Lets go of the groups that only reads which have closed wanted of keys that others still hold.
@@ -165,6 +173,7 @@ class OpenReads {
   Instant reserves_cut_;
   Instant reserves_weighed_;
   Instant maintained_;
+  std::optional<Instant> last_read_;
   Instant swept_;
   Instant narrowed_;
   Instant next_weighing_;

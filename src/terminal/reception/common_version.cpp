@@ -18,21 +18,24 @@ Duration CommonVersion::lag(Version version, Instant now) const {
   return later == arrivals_.end() ? Duration() : now - later->at;
 }
 
-bool CommonVersion::sets_pace(const Tuner& tuner, Instant now) {
+bool CommonVersion::sets_pace(const Tuner& tuner, bool is_unread, Instant now) {
   // One that has been left behind must come a little nearer, so that it does not come and go.
-  const auto allowed = [&](Duration most) {
-    return pace_setters_.has(tuner.channel()) ? most : most / 5 * 4;
-  };
+  const auto allowed = [&](Duration most) { return near_.has(tuner.channel()) ? most : most / 5 * 4; };
   // While its beacons come in time, only a queue at the sender can make it trail.
   const Duration queue = tuner.lacks_beacon(now) ? std::max(tuner.backlog(), Duration()) : kMostLag;
   const Duration most_lag = std::min(allowed(kMostLag), allowed(kMostSkew) + queue);
-  const bool sets = tuner.is_unbroken(now) && lag(tuner.version(), now) <= most_lag &&
-                    tuner.transit() - allowed(kMostSkew) <= quickest_transit_;
-  sets ? pace_setters_.add(tuner.channel()) : pace_setters_.remove(tuner.channel());
-  return sets;
+  const bool is_near = tuner.is_unbroken(now) && lag(tuner.version(), now) <= most_lag &&
+                       tuner.transit() - allowed(kMostSkew) <= quickest_transit_;
+  is_near ? near_.add(tuner.channel()) : near_.remove(tuner.channel());
+  const bool queues =
+      is_near && lag(tuner.version(), now) > tuner.transit() - quickest_transit_ + kMostUnreadQueue;
+  if (!is_near || tuner.version() >= ceiling_) excused_.remove(tuner.channel());
+  if (!is_unread || !queues || tuner.held()) return is_near;
+  excused_.add(tuner.channel());
+  return false;
 }
 
-void CommonVersion::move_on(std::span<Tuner* const> tuners, bool is_crowded, Instant now) {
+void CommonVersion::move_on(std::span<Tuner* const> tuners, bool is_crowded, ChannelSet unread, Instant now) {
   // A lone channel has no ceiling, and applies each report as it comes.
   if (tuners.size() == 1) return;
   note_arrivals(tuners, now);
@@ -43,7 +46,7 @@ void CommonVersion::move_on(std::span<Tuner* const> tuners, bool is_crowded, Ins
     for (Tuner* tuner : tuners) {
       tuner->set_ceiling(ceiling_, now);
       next = std::min(next, tuner->held().value_or(kNever));
-      waits = (sets_pace(*tuner, now) && !tuner->held()) || waits;
+      waits = (sets_pace(*tuner, unread.has(tuner->channel()), now) && !tuner->held()) || waits;
     }
     if (next == kNever || (waits && !is_crowded)) return;
     ceiling_ = next;

@@ -12,7 +12,8 @@ class SignalWatch {
     const auto note = [&](Instant& when, std::uint64_t count, std::uint64_t before) {
       if (count > before) when = now;
     };
-    if (now - own_packet_ > kSendersRestart) note(resumed_, own_packets(counters), own_packets(seen_));
+    if (now - own_packet_ > kSendersRestart && resumed_ <= std::max(report_block_, first_block_))
+      note(resumed_, own_packets(counters), own_packets(seen_));
     note(own_packet_, own_packets(counters), own_packets(seen_));
     note(block_lost_, counters.blocks_lost, seen_.blocks_lost);
     note(damaged_, counters.damaged, seen_.damaged);
@@ -25,6 +26,12 @@ class SignalWatch {
     note(later_format_, counters.unknown_format - counters.earlier_format,
          seen_.unknown_format - seen_.earlier_format);
     note(wrong_key_, counters.bad_signature, seen_.bad_signature);
+    sound_run_ = counters.blocks_lost > seen_.blocks_lost
+                     ? 0
+                     : sound_run_ + counters.report_blocks - seen_.report_blocks;
+    const bool recovers =
+        (sound_run_ >= kSoundRun && now == report_block_) || now == resumed_ || !loses_blocks(now);
+    was_weak_ = !recovers && (was_weak_ || spoils_reports_for(kLately));
     seen_ = counters;
     seen_old_lineage_ = old_lineage;
   }
@@ -32,13 +39,9 @@ class SignalWatch {
   /// Nothing if the line seems sound. `if_weak` is for a line whose packets are too few to make reports.
   [[nodiscard]] std::optional<Pending> trouble(Instant now,
                                                const std::optional<Pending>& if_weak = {}) const {
-    const auto lately = [&](Instant when) {
-      return when != Instant() && now - when < std::chrono::seconds(3);
-    };
-    // On a slow link few blocks begin to come through heavy loss, so few are seen to be lost.
-    const bool loses_blocks = block_lost_ != Instant() && now - block_lost_ < std::chrono::seconds(10);
+    const auto lately = [&](Instant when) { return when != Instant() && now - when < kLately; };
     // A manifest has so much parity that it gets through where no report does.
-    if (lately(block_) && (lately(report_block_) || !loses_blocks)) return std::nullopt;
+    if (!was_weak_ && lately(block_) && (lately(report_block_) || !loses_blocks(now))) return std::nullopt;
     if (lately(old_lineage_)) {
       return Pending{
           Condition::kOldLineage,
@@ -58,9 +61,8 @@ class SignalWatch {
                      "the air is in a format that this release cannot read: upgrade the terminal"};
     }
     if (lately(other_feed_)) return Pending{Condition::kOtherFeed, "only another feed is on this line"};
-    // A sender that stops leaves its last blocks unfinished, and that is no sign of a weak signal.
-    if (lately(own_packet_) && loses_blocks &&
-        own_packet_ - std::max({report_block_, first_block_, resumed_}) > std::chrono::seconds(1))
+    if (lately(own_packet_) && loses_blocks(now) &&
+        (was_weak_ || spoils_reports_for(std::chrono::seconds(1))))
       return if_weak.value_or(
           Pending{Condition::kNoSignal, "the signal is too weak: packet loss is spoiling every report"});
     if (lately(own_packet_)) return std::nullopt;
@@ -69,8 +71,23 @@ class SignalWatch {
     return Pending{Condition::kNoSignal, "no signal: the servers have stopped sending, or the link is down"};
   }
 
+  /// Whether it has been too weak for reports, though one may just have come.
+  [[nodiscard]] bool is_weak() const { return was_weak_; }
+
  private:
   static constexpr Duration kSendersRestart = std::chrono::seconds(2);
+  static constexpr Duration kLately = std::chrono::seconds(3);
+  /// A weak signal lets a report through now and then, but not so many blocks in a row.
+  static constexpr std::uint64_t kSoundRun = 4;
+
+  /// On a slow link few blocks begin to come through heavy loss, so few are seen to be lost.
+  [[nodiscard]] bool loses_blocks(Instant now) const {
+    return block_lost_ != Instant() && now - block_lost_ < std::chrono::seconds(10);
+  }
+  /// A sender that stops leaves its last blocks unfinished, and that is no sign of a weak signal.
+  [[nodiscard]] bool spoils_reports_for(Duration span) const {
+    return own_packet_ - std::max({report_block_, first_block_, resumed_}) > span;
+  }
 
   static std::uint64_t own_packets(const wire::ReceiverCounters& counters) {
     return counters.datagrams - counters.damaged - counters.other_feed - counters.unknown_format;
@@ -78,6 +95,8 @@ class SignalWatch {
 
   wire::ReceiverCounters seen_;
   std::uint64_t seen_old_lineage_ = 0;
+  std::uint64_t sound_run_ = 0;  ///< The blocks of reports since one was last lost.
+  bool was_weak_ = false;
   Instant own_packet_;
   Instant resumed_;  ///< The first such packet after a silence.
   Instant damaged_;

@@ -55,7 +55,8 @@ Tuner::Tuner(ChannelIndex channel, FollowedFeed& feed, std::uint32_t least_key_s
                  [this](const wire::BlockLabel& label) {
                    return feed_.lineage().standing_of(label.rank(), label.name) ==
                           FollowedLineage::Standing::kPresent;
-                 }},
+                 },
+                 nullptr, [this] { return cache_ ? cache_->policy().lasting_page_bytes() : SIZE_MAX; }},
                 channel),
       on_block_([this](const wire::Block& block) { take_block(block); }),
       on_row_(std::bind_front(&Tuner::take_row, this)) {}
