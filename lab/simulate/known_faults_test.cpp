@@ -286,9 +286,14 @@ TEST(KnownFault, AReplayThatBeginsPastAwaitedRowsShowsThatTheyWereMissed) {
     return wire::Frame(frame);
   };
   repair::ReportReceiver receiver;
-  for (const Version version : {1, 2, 3, 4}) receiver.take(announced(version), {.label = {.epoch = 1}});
-  receiver.take(wire::Frame(wire::RepairFrame{.stream = stream}), {.label = {.epoch = 1}});
-  ASSERT_EQ(receiver.latest_sent(), 0);
+  repair::ReportReceiver without_the_second;
+  for (auto* each : {&receiver, &without_the_second}) {
+    for (const Version version : {1, 2, 3, 4}) each->take(announced(version), {.label = {.epoch = 1}});
+    each->take(wire::Frame(wire::RepairFrame{.stream = stream}), {.label = {.epoch = 1}});
+    ASSERT_EQ(each->latest_sent(), 0);
+  }
+  without_the_second.take(announced(3), {.label = {.epoch = 2}});
+  EXPECT_EQ(without_the_second.latest_sent(), 2) << "both were missed";
   const Bytes record(500);
   wire::Frame whole = announced(2);
   std::get<wire::ReportFrame>(whole).rows = {};

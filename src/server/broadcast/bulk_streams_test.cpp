@@ -160,7 +160,7 @@ TEST_F(Bulk, BearsSteadyLossWithLittleMemory) {
   send(2s);
   most_memory = 0;
   send(10s, 0.01);
-  EXPECT_LT(most_memory, 1'100'000);
+  EXPECT_LT(most_memory, 1'000'000);
   send(20s, 0.06);
   send(2s);
   EXPECT_EQ(missing(100), 0);
@@ -408,14 +408,18 @@ TEST_F(Bulk, KeepsAnUnfinishedBlockOfReportsToTheLastUnlessALaterOneHasCome) {
 }
 
 TEST_F(Bulk, ForgedRowsAndSumsChangeNothing) {
-  send(10s, [&](const Bytes& datagram) {
+  const auto forge = [&](const Bytes& datagram) {
     auto packet = std::get<wire::AirPacket>(wire::read_packet(datagram));
     Bytes altered(packet.body.begin(), packet.body.end());
     altered[random() % altered.size()] ^= 1U;
     packet.body = altered;
     if (packet.id.flow == wire::Flow::kBulk) hear(wire::write_packet(packet));
     if (!chance(0.02)) hear(datagram);
-  });
+  };
+  send(10s, forge);
+  const std::size_t sent = arrivals.size();
+  send(2s, forge);
+  EXPECT_EQ(std::ranges::count(std::span(arrivals).first(sent).subspan(100), 0), 0);
   send(1s);
   EXPECT_EQ(missing(100), 0);
 }
