@@ -71,6 +71,11 @@ class CountingListener {
   }
 
   void note_silence(Duration now) {
+    // Rows put a silence off, but end none.
+    for (; !new_rows_.empty() && new_rows_.front() <= now; new_rows_.pop_front()) {
+      if (new_rows_.front() - last_news_ <= kShortestSilence)
+        last_news_ = std::max(last_news_, new_rows_.front());
+    }
     const Duration deadline = last_news_ + std::max(kShortestSilence, 6 * beacon_->report_interval);
     if (now > deadline) hearing_.observe(core::Gap::kBoth, deadline);
   }
@@ -118,6 +123,8 @@ class CountingListener {
       const bool came = !is_lost(rows[number]) || sums-- > 0;
       if (came) reports.stream.take_bytes(report.offset + from, report.offset + from + size);
       whole = whole && came;
+      if (!is_lost(rows[number]) && report.version > latest_sent_)
+        new_rows_.push_back(air_.map.arrivals[rows[number]]);
     }
     if (report.version > reports.passed + 1) reports.heard.emplace_back(report.version, at);
     if (report.version > latest_sent_) last_news_ = at;
@@ -182,7 +189,8 @@ class CountingListener {
   BySection<Reports> sections_;
   Version latest_sent_;
   Duration last_news_;
-  bool lacks_rows_ = false;  ///< Of the last block.
+  std::deque<Duration> new_rows_;  ///< When those arrive that the last block announced.
+  bool lacks_rows_ = false;        ///< Of the last block.
   Hearing hearing_;
 };
 
