@@ -6,4 +6,4 @@
 
 **Fix.** A line that has been too weak stays so until four blocks come in a row, or none has been lost for 10 s. A read that is collecting meanwhile names the loss too.
 
-**Test.** `Weather.ASignalTooWeakForAnyReportIsNamedWithoutABreak`, which was an expected failure.
+**Test.** `WeakSignal.IsNamedWithoutABreak`, which was an expected failure of one seed and now holds for nine. On three of them the cause is `weak_signal` and not `no_signal`, with the same message.

@@ -157,7 +157,14 @@ void lose_nearly_every_seal(Rig& rig) {
   };
 }
 
-TEST_F(Weather, ASignalTooWeakForAnyReportIsNamedWithoutABreak) {
+/// The parameter is the seed of the losses.
+class WeakSignal : public Weather, public testing::WithParamInterface<std::uint64_t> {
+ public:
+  WeakSignal() { rig.random.seed(GetParam()); }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, WeakSignal, testing::Range<std::uint64_t>(1, 10));
+
+TEST_P(WeakSignal, IsNamedWithoutABreak) {
   lose_nearly_every_seal(rig);
   const core::ReadId read = open_records();
   ASSERT_FALSE(rig.await(read, 10s));
