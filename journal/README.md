@@ -175,6 +175,12 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Open, wholly or in part
 
+- [A queue in a channel that nobody read held every answer back](bugs/unread-channel-held-answers-back.md)
+- [A snapshot cannot outlast a very long turn](bugs/turn-longer-than-a-snapshot.md)
+- [What is arriving can take a cache past its limit](bugs/reception-passes-the-limit.md)
+- [A fade aborts a snapshot where old values air only once](bugs/old-values-air-once.md)
+- [The manual contradicted itself, and some of its steps failed](bugs/manual-contradicts-itself.md)
+- [On an upgraded feed, a valuation resumes later than prices](bugs/added-mark-after-a-fade.md)
 - [An absence deleted what no file could bring back](bugs/absence-deleted-what-no-file-restores.md)
 - [A confirmation excused more than its owner had seen](bugs/excuses-in-later-holdings.md)
 - [Publishing resumes late behind the only witness](bugs/late-resumption-behind-a-witness.md)
@@ -191,7 +197,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Overloaded servers have a takeover with no fault](bugs/takeover-among-overloaded-servers.md)
 - [Handovers and health go by thresholds](bugs/uplinks-judged-by-a-threshold.md)
 - [One large batch makes a channel of a slow link stale](bugs/large-batch-silences-a-slow-channel.md)
-- [A late channel is left behind while its reports queue](bugs/queued-late-channel-left-behind.md)
 - [A forked child keeps its parent's terminal, or hangs on its watch](bugs/forked-child-keeps-the-terminal.md)
 - [A key that was deleted long ago came back without its mark](bugs/forgotten-deleted-key.md)
 - [One of two commands that named the same time got no answer](bugs/two-commands-at-one-time.md)
@@ -309,11 +314,17 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [The reading of descriptions and remarks was too narrow, and too wide](bugs/holdings-after-the-third-pass.md)
 - [Replays through a lossy uplink used up a large report's 10 s](bugs/last-try-of-a-large-report.md)
 - [A small cache passes its limit beside large models](bugs/small-cache-with-large-models.md)
-- [The digests of lost rows take a tiny cache past its limit](bugs/digests-of-lost-rows.md)
 - [Large batches on very slow disks leave little acknowledged](bugs/large-batches-on-very-slow-disks.md)
 
 ### Mended
 
+- [A lone report made a weak signal pass for tuning in](bugs/weak-signal-called-tuning-in.md)
+- [Long snapshots lost pages in steady loss, and grew too old](bugs/snapshots-evict-what-sums-need.md)
+- [A market of 1 to 1.5 caches lost pages in short fades](bugs/short-sums-near-the-cache.md)
+- [A restart replaced the live code with pages](bugs/restart-ended-the-live-code.md)
+- [A late channel was left behind while its reports queued](bugs/queued-late-channel-left-behind.md)
+- [The digests of lost rows took a tiny cache past its limit](bugs/digests-of-lost-rows.md)
+- [The crowd's model took a block's rows for silence](bugs/crowd-takes-rows-for-silence.md)
 - [The restored feed confirmed a change that the restore had undone](bugs/change-confirmed-by-the-restored-feed.md)
 - [A fatal error passed for a shutdown](bugs/crash-passes-for-a-shutdown.md)
 - [Two thousand awaited reads did not drain after an outage](bugs/crowd-of-awaited-reads.md)

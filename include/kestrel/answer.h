@@ -110,8 +110,9 @@ struct Stamp {
   std::uint64_t version = 0;
   Timestamp time;                              ///< When the feed committed it.
   std::chrono::nanoseconds age{};              ///< How old it was when the answer was made.
-  std::vector<std::string> silent_publishers;  ///< Overdue, and able to change what was read.
-  BootTime given;  ///< When the terminal let the answer go. No answer given later has an earlier version.
+  std::vector<std::string> silent_publishers;  ///< Removed, or overdue and able to change what was read.
+  /// When the terminal let the answer go. No later answer has an earlier version, except an open snapshot's.
+  BootTime given;
   /// A file that may change what was read is only partly loaded, so the answer may mix two days' records.
   bool unfinished_load = false;
   std::uint32_t schema_version = 0;  ///< Of an answer's own version. The terminal may have heard a later one.

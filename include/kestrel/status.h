@@ -40,7 +40,7 @@ enum class Cause : std::uint8_t {
 /// Why a snapshot can no longer be read.
 enum class AbortCause : std::uint8_t {
   kOther,          ///< The program threw it.
-  kTooOld,         ///< Older than 1.6 announced cycles, but at least 10 s and at most 160 s.
+  kTooOld,         ///< Older than 1.6 announced cycles, from 10 to 160 s, less the clock bound.
   kNoOldVersions,  ///< It needed old versions that have left the air, or that did not air in time.
   kTimeMissed,  ///< The terminal lacks the version of the time that was named, or has returned a later one.
   kNewLineage,
@@ -107,7 +107,7 @@ struct TerminalEvent {
     kGapOpened,     ///< Nothing is served from here on.
     kGapRepaired,   ///< Every missed version arrived, and the whole cache is good.
     kGapAbandoned,  ///< The terminal skipped ahead. Every item is suspect until revalidated or reloaded.
-    kNewLineage,    ///< The feed's history was replaced, and the cache dropped.
+    kNewLineage,    ///< The cache was dropped for a new history. One that keeps it is no event.
     kEventsLost,    ///< The listener fell behind, and events before this one were dropped.
     /// Keys and the first group are served again. The gap stays open for the other groups.
     kFirstGroupResumed,
