@@ -165,6 +165,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [lanes](lanes.md) | Share a version among lanes, forward plain writes in trains, and commit on demand. A version of 25,000 updates has 10 to 14 ms of serial work, and a write is readable in 10 to 12 ms. | In part, by [engine-costs](engine-costs.md) |
 | [maker-of-packets](maker-of-packets.md) | Air a report while it is applied, and turn faster the channels of the terminals that keep least. In simulated time, a 64 MB terminal on `consolidated` waits 10 s, where it waited 21. | |
 | [engine-costs](engine-costs.md) | Plan a lane in the order of its ids, send an entry's pieces together, and commit early when pipelined publishers pause. Proposing an update takes 1,740 ns for 2,520, and an entry of 2.4 MB commits in 29 ms for 48. | |
+| [held-back-fixes](held-back-fixes.md) | Hold back the fixes that had not passed CI, and record what failed. They have since come back. | |
 | [unreleased-work](unreleased-work.md) | Leave the archive, searches and other unreleased work out of 0.6.0. | |
 | [holdings-beside-0.4.0](holdings-beside-0.4.0.md) | Run the readers of 0.4.0 and 0.6.0 on 1,970 holdings files. That found one bug, and the 84 that both call complete have the same amounts. | |
 | [instrument-files-in-two-releases](instrument-files-in-two-releases.md) | Give the same files of instruments to 0.4.0 and 0.6.0, and compare what each takes. | |
@@ -172,9 +173,13 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 ## Bugs
 
 Each file says who found the bug, how it showed, its cause, what was done and which test shows it.
+A file stays under the first heading if it left anything open, though later work may have mended that. [The known issues](../docs/known-issues.md) list what is open today.
 
 ### Open, wholly or in part
 
+- [Short fades made a terminal wait a minute for a replay that missed its hole](bugs/replay-awaited-through-short-fades.md)
+- [A PING that had waited revived a dead publisher](bugs/old-ping-revives-publisher.md)
+- [On slow disks, one large batch deposed every broadcaster](bugs/083-large-batch-on-slow-disks.md)
 - [A queue in a channel that nobody read held every answer back](bugs/unread-channel-held-answers-back.md)
 - [A snapshot cannot outlast a very long turn](bugs/turn-longer-than-a-snapshot.md)
 - [What is arriving can take a cache past its limit](bugs/reception-passes-the-limit.md)
@@ -537,7 +542,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A member left while its promotion was committing](bugs/promotion-given-up.md)
 - [A watch through a daemon ended after Ctrl-Z](bugs/watch-after-ctrl-z.md)
 - [A terminal gave up a hole while no replay could reach it](bugs/hole-given-up-in-the-dark.md)
-- [Short fades made a terminal wait a minute for a replay that missed its hole](bugs/replay-awaited-through-short-fades.md)
 - [A gap went unnoticed when a replay began past awaited rows](bugs/replay-past-awaited-rows.md)
 - [A file with semicolons and decimal commas was split at the commas](bugs/separator-tie.md)
 - [The second of two joined exports filled the wrong fields](bugs/joined-files-in-another-order.md)
@@ -642,7 +646,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Titles, codes and weights went unread](bugs/080-signs-that-went-unread.md)
 - [One legal batch deposed every broadcaster in turn](bugs/081-one-batch-deposes-broadcasters.md)
 - [Repeats of one batch number took gigabytes](bugs/082-repeats-take-gigabytes.md)
-- [On slow disks, one large batch deposed every broadcaster](bugs/083-large-batch-on-slow-disks.md)
 - [A legal SCAN pattern stalled the feed](bugs/084-scan-pattern-stalls-feed.md)
 - [One full disk kept every server down after a stop of all](bugs/085-full-disk-stops-start.md)
 - [A restarted server fetched checkpoints for ever](bugs/086-never-catches-up.md)
@@ -707,7 +710,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Lowering the rate while a large report was unheard stopped the feed](bugs/lower-rate-stopped-the-feed.md)
 - [A multiplier of 100 passed for the yen's rate](bugs/multiplier-taken-for-a-rate.md)
 - [A valuation showed names of another version, or none at a pinned time](bugs/names-of-another-version.md)
-- [A PING that had waited revived a dead publisher](bugs/old-ping-revives-publisher.md)
 - [An open MULTI wrote into another field after a restore](bugs/open-multi-across-restore.md)
 - [A range at a pinned time, or several large reads at once, took a gigabyte](bugs/pinned-range-unbounded.md)
 - [The page stayed live for seconds with a large portfolio and a hung terminal](bugs/109-page-live-while-terminal-hangs.md)
