@@ -19,7 +19,10 @@ renewal, and that only signed frames cause long hashing.
 packages' secrets, drawn anew at each step, sent waiting seats back a turn, so they are hashed on too. The same tester had a second cut-off bring in a renewal that
 no monitor had heard. Such a cut-off now gets a key of the present week.
 
-**Cost.** Only a short list is renewed, since [a long one's terminals would start late](renewal-strands-sleeping-terminals.md). Terminals of 0.5.0 cannot step, and are stale after a grant until the next key and their turn.
+**What is left.** Pooled files last until the renewal has aired, which is two minutes for 10,000 scattered seats and by calculation 45 for 300,000.
+`Seats.OfALongListCannotHelpOneThatHasJustLostAChannel` is the expected failure.
+
+**Cost.** In a long list, a terminal that was off for a whole renewal [starts late](renewal-strands-sleeping-terminals.md). Terminals of 0.5.0 cannot step, and are stale after a grant until the next key and their turn.
 
 **Tests.** `test_a_seat_with_no_channel_cannot_help_one_that_is_cut_off`, `test_a_new_seat_cannot_read_an_earlier_recording`,
-`Seats.ReadNothingFromBeforeTheirGrant`, `Seats.ThatLackAChannelCannotHelpOneThatHasLostIt` and `Seats.NorCanNumbersWithNoChannelIfTheListIsInRuns`.
+`Seats.ReadNothingFromBeforeTheirGrant`, `Seats.ThatLackAChannelCannotHelpOneThatHasLostIt`, `Seats.OfALargeListAreRenewedWithNoGapUnderLoss` and `Seats.NorCanNumbersWithNoChannelIfTheListIsInRuns`.

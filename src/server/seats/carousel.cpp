@@ -11,9 +11,6 @@ using cipher::Subtree;
 
 namespace {
 
-/// In bytes of air.
-constexpr double kOfSecret = 24;
-
 /// The fewest subtrees that hold all other numbers. Gives nothing if that takes more than `most`.
 std::vector<Subtree> all_but(std::span<const Seat> seats, std::size_t most) {
   std::vector<Subtree> others;
@@ -96,16 +93,8 @@ Carousel Carousel::of_all_seats(const SeatState& state) {
   return carousel;
 }
 
-bool Carousel::has_quick_turn(const SeatState& state) {
-  constexpr double kMostBytes = 40'000;
-  const auto pays = [&](const SeatRow& row) { return !row.grant.package_on(state.today).empty(); };
-  Carousel carousel = of_all_seats(state);
-  carousel.add_packages(Kind::kWeeklySecrets, pays);
-  // A weekly wrap has two secrets, and a seat may air among the recent grants too.
-  return 2 * kOfSecret * static_cast<double>(carousel.size()) <= kMostBytes;
-}
-
 double Carousel::air_bytes() const {
+  constexpr double kOfSecret = 24;
   constexpr double kOfEmptyWrap = 5;
   double bytes = 0;
   for (const Item& item : items_) {

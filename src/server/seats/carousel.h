@@ -19,8 +19,6 @@ class Carousel {
   static Carousel of_recent_grants(const SeatState& state);
   /// Every seat's package.
   static Carousel of_all_seats(const SeatState& state);
-  /// Whether a seat that lacks the week's secrets gets them within about 3 s, at the keys' full rate.
-  static bool has_quick_turn(const SeatState& state);
 
   /// How many wraps it has.
   [[nodiscard]] std::size_t size() const { return items_.size(); }

@@ -51,7 +51,7 @@ class SeatStep {
     }
     if (!orders_.holds_key && !state_.coming.empty() && state_.coming.front().is_due()) use_first_coming();
     if (!orders_.is_outdated && !state_.renewal && state_.barred_through >= state_.week.number &&
-        state_.may_renew && state_.is_encrypting())
+        state_.is_encrypting())
       renew();
     if (orders_.holds_key) put_off_unheard_renewal();
     const Week& week = week_of_next_key();
@@ -198,7 +198,6 @@ class SeatStep {
     if (gains) step_on();
     state_.table = std::make_shared<const std::vector<SeatRow>>(std::move(rows));
     state_.today = day();
-    state_.may_renew = Carousel::has_quick_turn(state_);
     return gains;
   }
 

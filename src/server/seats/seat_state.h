@@ -74,8 +74,6 @@ struct SeatState {
   Week week;
   Week next_week;
   std::optional<Renewal> renewal;
-  /// The list is so short that a terminal which has missed a renewal starts in time all the same.
-  bool may_renew = false;
   std::uint32_t barred_through = 0;  ///< The latest of the rows'.
   std::optional<AirKey> previous;    ///< Its packets may still be on their way to the monitors.
   std::optional<AirKey> current;     ///< Without one, the air is clear.

@@ -1,7 +1,7 @@
 // The seats and keys in a checkpoint. docs/formats/keys.md describes their bytes.
 #include <utility>
 
-#include "server/seats/carousel.h"
+#include "server/seats/seat_state.h"
 
 namespace kestrel::seats {
 namespace {
@@ -134,7 +134,6 @@ SeatState read_seat_state(Reader& in, bool is_outdated) {
     state.barred_through = std::max(state.barred_through, row.barred_through);
   }
   state.table = std::make_shared<const std::vector<SeatRow>>(std::move(rows));
-  state.may_renew = Carousel::has_quick_turn(state);
   if (is_outdated) return state;
   read_steps(in, state);
   read_sure_time(in, state);

@@ -450,7 +450,7 @@ TEST_F(Seats, ThatLackAChannelCannotHelpOneThatHasLostIt) {
   EXPECT_EQ(could_read(2, 3, 4, 7), kCheap);
 }
 
-TEST_F(Seats, OfALongListCannotHelpOneThatHasLostAChannel) {
+TEST_F(Seats, OfALargeListAreRenewedWithNoGapUnderLoss) {
   std::vector<Grant> grants;
   for (Seat seat = 1; seat <= 10'000; ++seat) grants.push_back({seat * 3, seat % 2 == 0 ? kBoth : kCheap});
   grant(grants);
@@ -470,6 +470,17 @@ TEST_F(Seats, OfALongListCannotHelpOneThatHasLostAChannel) {
   run(5s, paying);
   paying[1] = kBoth;
   run(110s, paying);
+  EXPECT_EQ(could_read(3, 6), kCheap);
+}
+
+TEST_F(Seats, OfALongListCannotHelpOneThatHasJustLostAChannel) {
+  std::vector<Grant> grants;
+  for (Seat seat = 1; seat <= 10'000; ++seat) grants.push_back({seat * 3, seat % 2 == 0 ? kBoth : kCheap});
+  grant(grants);
+  for (const Seat seat : {3, 6}) install(seat);
+  run(3s);
+  grant({{6, kNone}});
+  run(30s);
   expect_failure("together", [&] { EXPECT_EQ(could_read(3, 6), kCheap) << "they read it together"; });
 }
 
@@ -497,9 +508,9 @@ struct SleepingSeats : Seats {
     grant({{6, kNone}});
     run(150s, {{3, kBoth}});
   }
-  bool start_in_time() {
+  bool start_within(Duration wait) {
     for (auto& [seat, dish] : dishes_) dish.loss = 0;
-    run(3s);
+    run(wait);
     return std::ranges::all_of(dishes_, [&](const auto& each) { return reads(each.first) == kBoth; });
   }
   static std::vector<Grant> scattered(Seat first, Seat last) {
@@ -509,15 +520,17 @@ struct SleepingSeats : Seats {
   }
 };
 
-TEST_F(SleepingSeats, OfALongListStartInTime) {
-  sleep_through_cut_off(10'000);
-  EXPECT_TRUE(start_in_time());
-}
-
-TEST_F(SleepingSeats, SoDoThoseOfTheLongestListThatIsRenewed) {
+TEST_F(SleepingSeats, OfAShortListStartInTime) {
   sleep_through_cut_off(830);
   EXPECT_GT(state_.week.number, state_.barred_through);
-  EXPECT_TRUE(start_in_time());
+  EXPECT_TRUE(start_within(3s));
+}
+
+TEST_F(SleepingSeats, SoDoThoseOfALongOne) {
+  sleep_through_cut_off(10'000);
+  const bool are_in_time = start_within(3s);
+  expect_failure("late", [&] { EXPECT_TRUE(are_in_time) << "they start late"; });
+  EXPECT_TRUE(start_within(27s));
 }
 
 TEST_F(SleepingSeats, SoDoThoseOfOneThatHasGrownLongSinceItWasRenewed) {
@@ -525,7 +538,7 @@ TEST_F(SleepingSeats, SoDoThoseOfOneThatHasGrownLongSinceItWasRenewed) {
   grant(scattered(801, 30'000));
   grant(scattered(30'001, 31'500));
   run(25s);
-  expect_failure("late", [&] { EXPECT_TRUE(start_in_time()) << "they start late"; });
+  expect_failure("late", [&] { EXPECT_TRUE(start_within(3s)) << "they start late"; });
 }
 
 TEST_F(Seats, GoOnAtOnceAfterAFadeThatHidAKeysNotice) {
