@@ -24,11 +24,12 @@ bool CommonVersion::sets_pace(const Tuner& tuner, bool is_unread, Instant now) {
   // While its beacons come in time, only a queue at the sender can make it trail.
   const Duration queue = tuner.lacks_beacon(now) ? std::max(tuner.backlog(), Duration()) : kMostLag;
   const Duration most_lag = std::min(allowed(kMostLag), allowed(kMostSkew) + queue);
-  const bool is_near = tuner.is_unbroken(now) && lag(tuner.version(), now) <= most_lag &&
-                       tuner.transit() - allowed(kMostSkew) <= quickest_transit_;
+  // Its gap may have closed since the quickest was noted.
+  const Duration skew = tuner.transit() - std::min(quickest_transit_, tuner.transit());
+  const bool is_near =
+      tuner.is_unbroken(now) && lag(tuner.version(), now) <= most_lag && skew <= allowed(kMostSkew);
   is_near ? near_.add(tuner.channel()) : near_.remove(tuner.channel());
-  const bool queues =
-      is_near && lag(tuner.version(), now) > tuner.transit() - quickest_transit_ + kMostUnreadQueue;
+  const bool queues = is_near && lag(tuner.version(), now) > skew + kMostUnreadQueue;
   if (!is_near || tuner.version() >= ceiling_) excused_.remove(tuner.channel());
   if (!is_unread || !queues || tuner.held()) return is_near;
   excused_.add(tuner.channel());
