@@ -17,4 +17,5 @@ makes the feed unhealthy.
 it again.
 
 **Test.** `test_a_reunion_keeps_a_site_that_the_emptied_servers_settings_lack`, `test_a_backup_knows_of_an_added_server` and
-`test_a_feed_is_not_healthy_without_a_server_that_its_restore_overlooked`.
+`test_a_feed_is_not_healthy_without_a_server_that_its_restore_overlooked`. What is left is shown by the expected failure
+`test_a_feed_takes_no_write_once_a_server_that_its_restore_overlooked_answers`.

@@ -18,6 +18,6 @@ and refused the restore by which an overlooked server gets back in.
 **Revocation.** A rebuild still forgot [which certificates were revoked](removed-server-still-operated.md). Now `authority.issued` lists each certificate that is made,
 and a rebuild revokes them all, with those that the old bundles knew to be revoked.
 
-**Left.** It cannot know a certificate that 0.5.0 made, or another copy of the authority.
+**Left.** See [the certificates that no list names](rebuild-admits-unlisted-certificates.md).
 
 **Tests.** `test_a_rebuild_with_the_first_servers_lets_no_removed_one_back_in` and `test_a_rebuild_revokes_every_earlier_certificate`.

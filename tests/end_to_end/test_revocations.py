@@ -8,10 +8,12 @@ import ssl
 import pytest
 
 from harness import kestrel, wait_until
+from rig.feed import Server
+from server_rig import members
 from test_known_faults import known_fault
-from test_new_histories import PLAIN, lists_members
+from test_new_histories import PLAIN, lists_members, lose, start
 from test_old_disks import offered_version
-from test_server_changes import await_end, change, place
+from test_server_changes import await_end, change, place, refusal
 from test_two_sites import survive
 
 
@@ -26,6 +28,101 @@ def with_a_former_server(feed, *options):
 def assert_refused(former, *servers):
     for server in servers:
         assert lists_members(server, server) and not lists_members(server, former)
+
+
+def takes_a_backup(caller):
+    done = kestrel("backup", "--config", caller.config, caller.bundle / "backup", check=False)
+    assert done.returncode == 0 or "no longer" in done.stderr
+    (caller.bundle / "backup").unlink(missing_ok=True)
+    return done.returncode == 0
+
+
+def another_bundle(feed, action, name, folder, *options):
+    change(feed, action, name, "--out", folder / name, *options)
+    return Server(folder / name)
+
+
+def certify(server, authority):
+    shutil.rmtree(server.bundle / "tls")
+    kestrel("certify", server.host, "--authority", authority, "--out", server.bundle / "tls")
+
+
+def offline_copy(feed, folder):
+    """Gives the root key, beside the authority and no bundle."""
+    folder.mkdir()
+    for file in (feed.folder / "root.key", *feed.folder.glob("authority.*")):
+        shutil.copy(file, folder)
+    return folder / "root.key"
+
+
+def replace_the_first_machine(feed, folder):
+    """Gives the old one."""
+    (old := feed.servers[0]).kill()
+    feed.servers[0] = another_bundle(feed, "move", old.name, folder)
+    feed.start()
+    return old
+
+
+def test_a_move_to_the_same_address_revokes_the_old_certificate(make_feed, tmp_path):
+    feed = make_feed("--tls", servers=3)
+    assert "Stop it first" in refusal(feed, "move", "s1", "--out", tmp_path / "early")
+    old = replace_the_first_machine(feed, tmp_path / "new")
+    assert takes_a_backup(feed.servers[0]) and not takes_a_backup(old)
+    wait_until(lambda: not any(lists_members(server, old) for server in feed.servers), "the revocation")
+
+
+def test_a_server_is_moved_to_the_same_address_with_its_own_bundle(make_feed, tmp_path):
+    feed = make_feed("--tls", servers=3)
+    (old := feed.servers[-1]).kill()
+    feed.servers[-1] = another_bundle(feed, "move", old.name, tmp_path / "new")
+    assert takes_a_backup(feed.start().servers[-1]) and not takes_a_backup(old)
+
+
+def test_every_bundle_of_a_repeated_addition_holds_until_the_removal(make_feed, tmp_path):
+    feed = make_feed("--tls", servers=3)
+    address = "--host", feed.servers[0].host, "--port", feed.servers[0].port + 100
+    bundles = [another_bundle(feed, "add", "s4", tmp_path / name, *address) for name in "ab"]
+    assert all(map(takes_a_backup, bundles))
+    change(feed, "remove", "s4")
+    wait_until(lambda: not any(map(takes_a_backup, bundles)), "the revocation")
+
+
+def with_a_revoked_offline_bundle(make_feed, folder):
+    """Gives a feed whose disks are lost, and whose first bundle is older than the backup's revocations."""
+    feed = make_feed("--tls", servers=3)
+    old = replace_the_first_machine(feed, folder / "new")
+    kestrel("backup", "--config", feed.servers[1].config, folder / "backup")
+    lose(*feed.servers)
+    shutil.rmtree(old.data)
+    feed.servers[0] = old
+    return feed
+
+
+def test_a_restore_names_the_servers_whose_certificates_are_revoked(make_feed, tmp_path):
+    feed = with_a_revoked_offline_bundle(make_feed, tmp_path)
+    start(*feed.servers)
+    old, good, _ = feed.servers
+    for server in (old, good):
+        said = kestrel("restore", "--config", server.config, tmp_path / "backup", *PLAIN, check=False).stderr
+        assert "the certificate of s1, which has been revoked" in said and "`kestrel certify`" in said
+    old.kill()
+    certify(old, feed.folder)
+    start(old)
+    kestrel("restore", "--config", good.config, tmp_path / "backup", *PLAIN)
+    feed.wait_until_healthy()
+
+
+def test_a_server_says_that_its_certificate_is_revoked(make_feed, tmp_path):
+    feed = with_a_revoked_offline_bundle(make_feed, tmp_path)
+    old, *others = feed.servers
+    start(*others)
+    kestrel("restore", "--config", others[0].config, tmp_path / "backup", "--confirm-off", "s1", *PLAIN)
+    start(old)
+    wait_until(lambda: "`kestrel certify`" in members(others[0])["members"][0]["state"], "the cause")
+    assert "two histories" not in old.log.read_text()
+    old.kill()
+    certify(old, feed.folder)
+    feed.start()
 
 
 def test_a_move_within_one_host_revokes_the_old_certificate(make_feed):
@@ -98,11 +195,53 @@ def test_a_rebuild_revokes_every_earlier_certificate(make_feed, tmp_path):
     first = make_feed("--tls", servers=3)
     former = with_a_former_server(first)
     first.kill()
-    for file in (first.folder / "root.key", *first.folder.glob("authority.*")):
-        shutil.copy(file, tmp_path)
-    (lone,) = make_feed("--root", tmp_path / "root.key").servers
+    (lone,) = make_feed("--root", offline_copy(first, tmp_path / "offline")).servers
     for each in (former, first.servers[1]):
         assert_refused(each, lone)
+
+
+def rebuild_twice(make_feed, folder):
+    """Both times from offline storage. Gives the last feed, a server of the one before, and one that
+    the other copy of the authority has certified."""
+    root = offline_copy(make_feed("--tls", start=False), folder / "offline")
+    second = make_feed("--root", root, start=False)
+    shutil.copytree(second.servers[0].bundle, folder / "unlisted/s1")
+    certify(unlisted := Server(folder / "unlisted/s1"), second.folder)
+    return make_feed("--root", root), second.servers[0], unlisted
+
+
+def calling(server, caller):
+    """Gives that server's settings with the caller's certificate."""
+    bundle = caller.bundle / "calling" / server.name
+    shutil.rmtree(bundle, ignore_errors=True)
+    shutil.copytree(server.bundle, bundle, ignore=shutil.ignore_patterns("data", "tls"))
+    shutil.copytree(caller.bundle / "tls", bundle / "tls")
+    return Server(bundle)
+
+
+def test_a_second_rebuild_revokes_the_certificates_of_the_first(make_feed, tmp_path):
+    feed, earlier, unlisted = rebuild_twice(make_feed, tmp_path)
+    (lone,) = feed.servers
+    assert not takes_a_backup(calling(lone, earlier)) and not takes_a_backup(calling(lone, unlisted))
+    assert_refused(earlier, lone)
+    certify(unlisted, tmp_path / "offline")
+    assert takes_a_backup(calling(lone, unlisted))
+
+
+def test_a_rebuild_revokes_the_bundles_beside_an_authority_with_no_list(make_feed):
+    first = make_feed("--tls", start=False)
+    (first.folder / "authority.issued").unlink()
+    shutil.rmtree(first.servers[0].data)
+    (lone,) = make_feed("--root", first.folder / "root.key").servers
+    assert_refused(first.servers[0], lone)
+
+
+@known_fault("etcd refuses only the serials that it is given one by one")
+def test_a_rebuild_closes_the_logs_port_to_a_certificate_that_nothing_lists(make_feed, tmp_path):
+    feed, earlier, unlisted = rebuild_twice(make_feed, tmp_path)
+    assert_refused(earlier, *feed.servers)
+    if lists_members(feed.servers[0], unlisted):
+        pytest.fail("it lists the members")
 
 
 @known_fault("a former server learns of its removal from that list")

@@ -23,11 +23,15 @@ CertificateNotes read_logged_notes(etcd_log::EtcdClient& member) {
 
 }  // namespace
 
-void put_certificate(etcd_log::EtcdClient& member, etcd_log::EtcdTransaction& change,
-                     const config::ServerAddress& server, const std::string& serial) {
-  CertificateNotes notes;
-  notes.revoke(read_logged_notes(member).only_of(server.name)).note_holder(serial, server);
+void put_certificate(etcd_log::EtcdClient& member, etcd_log::EtcdTransaction& change, const Grant& grant) {
+  const CertificateNotes notes = read_logged_notes(member).notes_for(grant);
   for (const std::string& note : notes.texts()) change.put(key_of_note(note), note);
+}
+
+bool commit_certificate(etcd_log::EtcdClient& member, const Grant& grant, Duration timeout) {
+  etcd_log::EtcdTransaction change;
+  put_certificate(member, change, grant);
+  return member.transact(change.request(), timeout) && read_logged_notes(member).shows(grant);
 }
 
 CertificateBook::CertificateBook(const ClusterSettings& settings)

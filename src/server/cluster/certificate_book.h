@@ -11,9 +11,10 @@
 
 namespace kestrel::cluster {
 
-/// For a change of the list: the server gets the certificate with that serial, and loses any that it had.
-void put_certificate(etcd_log::EtcdClient& member, etcd_log::EtcdTransaction& change,
-                     const config::ServerAddress& server, const std::string& serial);
+/// Adds the grant to a change of the list.
+void put_certificate(etcd_log::EtcdClient& member, etcd_log::EtcdTransaction& change, const Grant& grant);
+/// Says whether the log is known to hold the grant.
+bool commit_certificate(etcd_log::EtcdClient& member, const Grant& grant, Duration timeout);
 
 class CertificateBook {
  public:

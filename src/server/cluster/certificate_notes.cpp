@@ -50,6 +50,18 @@ CertificateNotes& CertificateNotes::revoke(const Serials& serials) {
   return *this;
 }
 
+CertificateNotes CertificateNotes::notes_for(const Grant& grant) const {
+  Serials replaced = grant.replaces ? only_of(grant.holder.name) : Serials();
+  replaced.erase(grant.serial);
+  CertificateNotes notes;
+  notes.revoke(replaced).note_holder(grant.serial, grant.holder);
+  return notes;
+}
+
+bool CertificateNotes::shows(const Grant& grant) const {
+  return std::ranges::includes(texts_, notes_for(grant).texts_);
+}
+
 Serials CertificateNotes::revoked() const {
   Serials serials = unused_by({});
   std::erase_if(serials, [&](const std::string& serial) { return !texts_.contains(revocation_of(serial)); });

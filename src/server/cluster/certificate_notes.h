@@ -6,6 +6,13 @@
 
 namespace kestrel::cluster {
 
+/// A certificate that a server is given.
+struct Grant {
+  config::ServerAddress holder;
+  std::string serial;
+  bool replaces = true;  ///< The holder's other certificates are revoked.
+};
+
 class CertificateNotes {
  public:
   /// A file that is missing or damaged has none.
@@ -15,6 +22,9 @@ class CertificateNotes {
 
   void note_holder(const std::string& serial, const config::ServerAddress& server);
   CertificateNotes& revoke(const Serials& serials);
+  /// The notes that record the grant, given these.
+  [[nodiscard]] CertificateNotes notes_for(const Grant& grant) const;
+  [[nodiscard]] bool shows(const Grant& grant) const;
 
   /// Each is SERIAL/NAME/HOST or SERIAL/revoked.
   [[nodiscard]] const std::set<std::string>& texts() const { return texts_; }
@@ -23,10 +33,11 @@ class CertificateNotes {
   [[nodiscard]] Serials revoked() const;
   /// Those that none of these servers was given.
   [[nodiscard]] Serials unused_by(const std::vector<config::ServerAddress>& servers) const;
+
+ private:
   /// Those that a server of that name was given, and no other.
   [[nodiscard]] Serials only_of(const std::string& name) const;
 
- private:
   std::set<std::string> texts_;
 };
 

@@ -1,17 +1,21 @@
 #include "server/cluster/certificates.h"
 
 #include <arpa/inet.h>
+#include <fmt/format.h>
 #include <openssl/core_names.h>
 #include <openssl/err.h>
 #include <openssl/param_build.h>
 #include <openssl/pem.h>
+#include <openssl/rand.h>
 #include <openssl/x509v3.h>
 
 #include <algorithm>
+#include <charconv>
 #include <memory>
 #include <stdexcept>
 
 #include "base/config/address.h"
+#include "base/os/clock.h"
 
 namespace kestrel::cluster {
 namespace {
@@ -19,7 +23,26 @@ namespace {
 /// All time, so that no clock, however wrong, can part the servers.
 constexpr const char* kValidFrom = "19700101000000Z";
 constexpr const char* kValidUntil = "99991231235959Z";
-constexpr int kSerialBits = 120;
+/// A serial is this mark, which other issuers' lack, the nanosecond of its issue, and a random number.
+constexpr std::string_view kSerialMark = "4B46";
+constexpr std::size_t kDigitsOfNumber = 16;
+constexpr std::size_t kDigitsOfRandomSerial = 30;
+constexpr char kBefore = '<';
+
+/// When one of our certificates was issued. Empty for another issuer's, which has no place in that order.
+std::optional<std::uint64_t> issue_of(std::string_view serial) {
+  if (serial.size() == kDigitsOfRandomSerial && serial.front() >= '8') return 0;
+  if (serial.size() != kSerialMark.size() + 2 * kDigitsOfNumber || !serial.starts_with(kSerialMark))
+    return std::nullopt;
+  const std::string_view digits = serial.substr(kSerialMark.size(), kDigitsOfNumber);
+  std::uint64_t issue = 0;
+  std::from_chars(digits.data(), digits.data() + digits.size(), issue, 16);
+  return issue;
+}
+
+std::optional<std::uint64_t> bound_of(std::string_view entry) {
+  return entry.starts_with(kBefore) ? issue_of(entry.substr(1)) : std::nullopt;
+}
 
 void check(bool succeeded) {
   if (succeeded) return;
@@ -50,6 +73,11 @@ std::string pem_text(Write write) {
   std::string text(BIO_ctrl_pending(buffer.get()), '\0');
   check(BIO_read(buffer.get(), text.data(), static_cast<int>(text.size())) > 0);
   return text;
+}
+
+std::shared_ptr<ASN1_INTEGER> number_of(const std::string& serial) {
+  const std::string text = serial.starts_with('-') ? "-0x" + serial.substr(1) : "0x" + serial;
+  return own(s2i_ASN1_INTEGER(nullptr, text.c_str()), ASN1_INTEGER_free);
 }
 
 using Key = std::shared_ptr<EVP_PKEY>;
@@ -84,11 +112,10 @@ Key key_from(ByteView secret) {
 /// A key, and its certificate while that is being filled in.
 class Application {
  public:
-  Application(std::string_view name, Key subject_key) : key_(std::move(subject_key)) {
+  Application(std::string_view name, Key subject_key, const Serials& known = {})
+      : key_(std::move(subject_key)) {
     check(X509_set_version(certificate(), X509_VERSION_3) == 1 && X509_set_pubkey(certificate(), key()) == 1);
-    const auto serial = own(BN_new(), BN_free);
-    check(BN_rand(serial.get(), kSerialBits, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY) == 1);
-    check(BN_to_ASN1_INTEGER(serial.get(), X509_get_serialNumber(certificate())) != nullptr);
+    check(X509_set_serialNumber(certificate(), number_of(next_serial(known, os::wall_now())).get()) == 1);
     check(ASN1_TIME_set_string_X509(X509_getm_notBefore(certificate()), kValidFrom) == 1);
     check(ASN1_TIME_set_string_X509(X509_getm_notAfter(certificate()), kValidUntil) == 1);
     const ByteView common_name = as_bytes(name.substr(0, ub_common_name));
@@ -131,9 +158,26 @@ CertifiedKey make_authority(const std::string& name, Key key) {
 
 }  // namespace
 
+std::string next_serial(const Serials& known, FeedTime now) {
+  auto issue = static_cast<std::uint64_t>(std::max<std::int64_t>(now.time_since_epoch().count(), 1));
+  for (const std::string& each : known)
+    issue = std::max({issue, issue_of(each).value_or(0) + 1, bound_of(each).value_or(0)});
+  std::array<unsigned char, kDigitsOfNumber / 2> random{};
+  check(RAND_bytes(random.data(), random.size()) == 1);
+  return fmt::format("{}{:016X}{:02X}", kSerialMark, issue, fmt::join(random, ""));
+}
+
+std::string all_before(const std::string& serial) { return kBefore + serial; }
+
+bool is_revoked(const Serials& revoked, const std::string& serial) {
+  const std::optional<std::uint64_t> issue = issue_of(serial);
+  const auto covers_it = [&](const std::string& entry) { return *issue < bound_of(entry).value_or(0); };
+  return revoked.contains(serial) || (issue && std::ranges::any_of(revoked, covers_it));
+}
+
 CertifiedKey make_authority(const std::string& name) { return make_authority(name, fresh_key()); }
 
-CertifiedKey certify_host(const CertifiedKey& authority, const std::string& host) {
+CertifiedKey certify_host(const CertifiedKey& authority, const std::string& host, const Serials& known) {
   const auto issuer =
       own(PEM_read_bio_X509(reader_of(authority.certificate).get(), nullptr, nullptr, nullptr), X509_free);
   const auto key =
@@ -142,7 +186,7 @@ CertifiedKey certify_host(const CertifiedKey& authority, const std::string& host
   if (!config::is_plain_host(host)) throw InputError("a host is an IPv4 address or a name, without a port");
   in_addr address{};
   const bool numeric = inet_pton(AF_INET, host.c_str(), &address) == 1;
-  return Application(host, fresh_key())
+  return Application(host, fresh_key(), known)
       .sign(issuer.get(), key.get(),
             {{NID_basic_constraints, "critical,CA:FALSE"},
              {NID_key_usage, "critical,digitalSignature"},
@@ -169,10 +213,9 @@ std::string make_revocation_list(const Serials& revoked) {
   check(X509_CRL_set_version(list.get(), X509_CRL_VERSION_2) == 1 &&
         X509_CRL_set1_lastUpdate(list.get(), since.get()) == 1);
   for (const std::string& serial : revoked) {
-    const std::string text = serial.starts_with('-') ? "-0x" + serial.substr(1) : "0x" + serial;
-    const auto number = own(s2i_ASN1_INTEGER(nullptr, text.c_str()), ASN1_INTEGER_free);
+    if (serial.starts_with(kBefore)) continue;
     const auto entry = own(X509_REVOKED_new(), X509_REVOKED_free);
-    check(X509_REVOKED_set_serialNumber(entry.get(), number.get()) == 1 &&
+    check(X509_REVOKED_set_serialNumber(entry.get(), number_of(serial).get()) == 1 &&
           X509_REVOKED_set_revocationDate(entry.get(), since.get()) == 1 &&
           X509_CRL_add0_revoked(list.get(), X509_REVOKED_dup(entry.get())) == 1);
   }

@@ -26,7 +26,7 @@ std::string serial_of_caller(const grpc::AuthContext& caller) {
 grpc::Status ListedCallers::Process(const InputMetadata& metadata, grpc::AuthContext* context,
                                     OutputMetadata* /*consumed*/, OutputMetadata* /*response*/) {
   if (is_open_call(metadata)) return grpc::Status::OK;
-  if (const Serials revoked = revoked_(); !revoked.empty() && revoked.contains(serial_of_caller(*context)))
+  if (const Serials revoked = revoked_(); !revoked.empty() && is_revoked(revoked, serial_of_caller(*context)))
     return {grpc::UNAUTHENTICATED,
             "this bundle's certificate is that of a server which the feed no longer has"};
   const config::ServerList list = list_();

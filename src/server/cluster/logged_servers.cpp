@@ -37,7 +37,7 @@ bool commit_servers(etcd_log::EtcdClient& member, const config::ServerList& next
   for (const config::ServerAddress& server : next.servers) {
     if (present.holds(server)) continue;
     put_off(change, server.name);
-    if (!serial.empty()) put_certificate(member, change, server, serial);
+    if (!serial.empty()) put_certificate(member, change, {server, serial});
     if (!present.place_of(server.name)) put_unstarted(change, server.name);
   }
   if (last.revision == 0) {

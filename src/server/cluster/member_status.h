@@ -121,6 +121,8 @@ struct MemberStatus {
   std::vector<std::string> servers_off;  ///< While it writes: as its log has them.
   std::set<std::string> revoked;         ///< The serials of the certificates that it refuses.
   Landmark aired;                        ///< The last that it has heard of, on the air or in a heartbeat.
+  std::string serial;                    ///< Of its own certificate.
+  bool refuses_asker = false;            ///< The asker's certificate is revoked, so little else is filled in.
   LineageName served_name = 0;           ///< Of the last log that has opened on its disk.
   /// While it votes, or once surveyed: the latest lineages of that log, with its own last.
   std::vector<Ancestor> history;

@@ -48,6 +48,20 @@ bool is_sound_voter(const std::optional<MemberStatus>& status) {
   return status && status->writes && !status->damaged;
 }
 
+/// Those that refuse this server's certificate tell it too little for the rule's reasons to be true.
+Decision allow_for_revocation(Decision decision, const MemberStatuses& statuses) {
+  const auto refuses = [](const std::optional<MemberStatus>& status) {
+    return status && status->refuses_asker && !status->heard_through;
+  };
+  if (std::ranges::none_of(statuses, refuses)) return decision;
+  if (decision.action == Decision::Action::kJoin && refuses(statuses[decision.sponsor]))
+    decision.action = Decision::Action::kWait;
+  decision.reason =
+      "its certificate has been revoked. If it is still meant to be a server, replace its tls folder with "
+      "one from `kestrel certify`, and restart it";
+  return decision;
+}
+
 }  // namespace
 
 /// Carries out what the rule decides.
@@ -154,7 +168,7 @@ class Supervisor::Parts {
     if (follow_list(statuses)) return;
     status_.complete(statuses, settings_.self, os::local_now());
     const std::string dispute = silence_other_lists(statuses);
-    const Decision decision = rule_.decide(statuses, os::local_now());
+    const Decision decision = allow_for_revocation(rule_.decide(statuses, os::local_now()), statuses);
     status_.hold_on(decision.holds_on);
     // Such calls wait for a dark machine, so they are not made while the rule can do without it.
     asks_through_others_ = decision.awaits_silent || std::ranges::any_of(statuses, was_passed_on);

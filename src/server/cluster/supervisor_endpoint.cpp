@@ -1,6 +1,7 @@
 #include "server/cluster/supervisor_endpoint.h"
 
 #include "base/os/clock.h"
+#include "server/cluster/certificate_book.h"
 #include "server/cluster/clogged_links.h"
 #include "server/cluster/etcd_process.h"
 #include "server/cluster/listed_callers.h"
@@ -31,7 +32,8 @@ MemberStatus for_former_server(const MemberStatus& status) {
           .follows = status.follows,
           .list = status.list,
           .list_stored = status.list_stored,
-          .servers_off = status.servers_off};
+          .servers_off = status.servers_off,
+          .refuses_asker = true};
 }
 
 class Service final : public supervision::Supervision::Service {
@@ -46,7 +48,7 @@ class Service final : public supervision::Supervision::Service {
   Status Ask(ServerContext* context, const Request* request, supervision::MemberStatus* reply) override {
     return answer(*request, [&] {
       const Serials revoked = settings_.revoked();
-      if (!revoked.empty() && revoked.contains(serial_of_caller(*context->auth_context()))) {
+      if (!revoked.empty() && is_revoked(revoked, serial_of_caller(*context->auth_context()))) {
         *reply = write_status(for_former_server(status_.get()));
         return true;
       }
@@ -54,6 +56,7 @@ class Service final : public supervision::Supervision::Service {
       MemberStatus status = status_.get();
       status.clogged = request->about_links() && status.writes && has_clogged_link(self_.etcd_peer_port);
       status.revoked = revoked;
+      status.serial = serial_;
       *reply = write_status(status);
       return !status_.hangs();
     });
@@ -182,6 +185,17 @@ class Service final : public supervision::Supervision::Service {
     });
   }
 
+  Status NoteCertificate(ServerContext* /*context*/, const Request* request,
+                         supervision::Noted* reply) override {
+    return forward(*request, [&](etcd_log::EtcdClient& member) {
+      const auto holder = config::find_server(status_.get().list.servers, request->absent());
+      if (!holder) return false;
+      const Grant grant{*holder, request->serial(), request->replaces()};
+      reply->set_stored(CertificateNotes::read(settings_.certificates_file).shows(grant));
+      return reply->stored() || commit_certificate(member, grant, kMembershipTimeout);
+    });
+  }
+
   Status ConfirmOff(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
     return forward(*request, [&](etcd_log::EtcdClient& member) {
       return commit_off(member, request->absent(), kMembershipTimeout);
@@ -272,6 +286,7 @@ class Service final : public supervision::Supervision::Service {
 
   const ClusterSettings settings_;  ///< As of the start, so not for its list of servers.
   const config::ServerAddress self_;
+  const std::string serial_ = serial_of(settings_.certificates.own.certificate);
   OwnStatus& status_;
   RestoreStaging& staging_;
   ListKeeper& others_;

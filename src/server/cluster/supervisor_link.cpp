@@ -90,6 +90,8 @@ std::optional<MemberStatus> read_status(const supervision::MemberStatus& message
   status.reached = message.reached();
   status.restored = message.restored();
   status.revoked = {message.revoked().begin(), message.revoked().end()};
+  status.serial = message.serial();
+  status.refuses_asker = message.refuses_asker();
   read_past(message, status);
   if (message.has_position()) status.position = read_position(message.position());
   return status;
@@ -145,6 +147,8 @@ supervision::MemberStatus write_status(const MemberStatus& status) {
   message.set_reached(status.reached);
   message.set_restored(status.restored);
   message.mutable_revoked()->Assign(status.revoked.begin(), status.revoked.end());
+  message.set_serial(status.serial);
+  message.set_refuses_asker(status.refuses_asker);
   write_past(status, message);
   message.set_description(status.description);
   if (status.position) write_position(*status.position, *message.mutable_position());
@@ -357,6 +361,15 @@ bool SupervisorLinks::change_servers(std::size_t server, const config::ServerLis
   request.set_list(config::encode_server_list(next));
   request.set_serial(serial);
   return etcd_log::call(*links_[server].stub, &Stub::ChangeServers, request, kChangeTimeout).has_value();
+}
+
+std::optional<bool> SupervisorLinks::note_certificate(std::size_t server, const Grant& grant) {
+  supervision::Request request = links_[server].envelope;
+  request.set_absent(grant.holder.name);
+  request.set_serial(grant.serial);
+  request.set_replaces(grant.replaces);
+  const auto noted = etcd_log::call(*links_[server].stub, &Stub::NoteCertificate, request, kChangeTimeout);
+  return noted ? std::optional(noted->stored()) : std::nullopt;
 }
 
 bool SupervisorLinks::order_restore(std::size_t server, const RestoreOrder& order) {

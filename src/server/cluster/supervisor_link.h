@@ -6,6 +6,7 @@
 #include <future>
 #include <stop_token>
 
+#include "server/cluster/certificate_notes.h"
 #include "server/cluster/cluster_settings.h"
 #include "server/cluster/member_status.h"
 #include "server/cluster/restore_order.h"
@@ -62,6 +63,8 @@ class SupervisorLinks {
   bool stand_down(std::size_t server);
   bool ask_to_leave(std::size_t server);
   bool change_servers(std::size_t server, const config::ServerList& next, const std::string& serial);
+  /// Empty unless the log holds the note. Otherwise it says whether that server's own disk does too.
+  std::optional<bool> note_certificate(std::size_t server, const Grant& grant);
 
   std::optional<etcd::MemberListResponse> list_members(std::size_t server);
   /// How far the running log has come, without its term and index.

@@ -186,7 +186,7 @@ class PeerServer::Service final : public Peer::Service {
                           grpc::ServerReaderWriter<Envelope, Envelope>* stream) override {
     Envelope answer;
     const std::string serial = cluster::serial_of_caller(*context->auth_context());
-    for (Envelope request; stream->Read(&request) && !handlers_.revoked().contains(serial);) {
+    for (Envelope request; stream->Read(&request) && !cluster::is_revoked(handlers_.revoked(), serial);) {
       if (grpc::Status status = Ask(context, &request, &answer); !status.ok()) return status;
       stream->Write(answer);
     }

@@ -43,7 +43,8 @@ Remains remains_beside(const fs::path& root_file, FeedId feed) {
     try {
       const settings::ServerConfig server = settings::load_server_config(bundle.path() / kServerFile);
       if (server.feed != feed) continue;
-      remains.certificates.merge(cluster::CertificateNotes::read(server.certificates_file()).revoked());
+      remains.certificates.merge(cluster::CertificateNotes::read(server.certificates_file()).unused_by({}));
+      if (server.tls && exists(server.tls->certificate)) remains.certificates.insert(serial_in(*server.tls));
       if (const auto state = disk_state(server)) {
         remains.memories.push_back(memory_of(*state));
         remains.lineage = std::max(remains.lineage, state->lineage);
@@ -53,7 +54,15 @@ Remains remains_beside(const fs::path& root_file, FeedId feed) {
       // It is no bundle.
     }
   }
+  remains.certificates.erase("");  // That comes of a file that is no certificate.
   return remains;
+}
+
+/// The medium may be read-only.
+void note_issued(const fs::path& authority_folder, const cluster::CertificateNotes& notes) try {
+  notes.add_to(authority_folder / kIssuedFile);
+} catch (const std::system_error& error) {
+  spdlog::warn("a rebuild may not know of this certificate: {}", error.what());
 }
 
 class FeedWriter {
@@ -116,7 +125,7 @@ class FeedWriter {
     state_ = sequencer::decode_server_state(settled.state.server_state);
     lines_ = settled.lines;
     notes_.revoke(remains.certificates);
-    if (has_authority_beside(word.root_file)) authority_ = read_authority(word.root_file.parent_path());
+    if (has_authority_beside(word.root_file)) keep_authority(word.root_file.parent_path());
     lineage_ = cluster::lineage_after(std::max(settled.heard.lineage, remains.lineage), os::wall_now());
     // Another copy of the root key may have certified later keys, but hardly one in every minute.
     const auto minute =
@@ -127,6 +136,12 @@ class FeedWriter {
     state_.controls.key_serial = signing_key_.serial;
   }
 
+  /// Other copies of the authority may have issued certificates that nothing here lists.
+  void keep_authority(const fs::path& folder) {
+    authority_ = read_authority(folder);
+    notes_.revoke({cluster::all_before(cluster::next_serial(notes_.revoked(), os::wall_now()))});
+  }
+
   void certify_servers(const cluster::CertifiedKey& authority) {
     os::write_file(folder_ / "authority.pem", as_bytes(authority.certificate));
     os::write_file(folder_ / "authority.key", as_bytes(authority.key), os::kPrivateFile);
@@ -135,6 +150,9 @@ class FeedWriter {
       certificates_[server.name] = issue_certificate(folder_, server);
       notes_.note_holder(cluster::serial_of(certificates_[server.name].own.certificate), server);
     }
+    // The next rebuild, or `kestrel certify`, may well use the copy of the authority that this one did.
+    if (feed_.predecessor && has_authority_beside(feed_.predecessor->root_file))
+      note_issued(feed_.predecessor->root_file.parent_path(), notes_);
   }
 
   [[nodiscard]] checkpoint::Checkpoint first_checkpoint() const {
@@ -193,17 +211,13 @@ bool has_authority_beside(const fs::path& root_file) {
 }
 
 cluster::PeerCertificates issue_certificate(const fs::path& authority_folder,
-                                            const settings::ServerAddress& server) {
+                                            const settings::ServerAddress& server, cluster::Serials known) {
+  known.merge(cluster::CertificateNotes::read(authority_folder / kIssuedFile).unused_by({}));
   const cluster::CertifiedKey authority = read_authority(authority_folder);
-  const cluster::CertifiedKey own = cluster::certify_host(authority, server.host);
+  const cluster::CertifiedKey own = cluster::certify_host(authority, server.host, known);
   cluster::CertificateNotes issued;
   issued.note_holder(cluster::serial_of(own.certificate), server);
-  try {
-    issued.add_to(authority_folder / kIssuedFile);
-  } catch (const std::system_error& error) {
-    spdlog::warn("a rebuild may not know of this certificate: {}",
-                 error.what());  // The medium may be read-only.
-  }
+  note_issued(authority_folder, issued);
   return {authority.certificate, own};
 }
 

@@ -36,9 +36,11 @@ cluster::CertifiedKey read_authority(const std::filesystem::path& folder);
 
 /// Whether the feed of that root key was made with TLS, as far as the files beside it show.
 bool has_authority_beside(const std::filesystem::path& root_file);
-/// Makes a certificate, and notes it beside the authority in that folder, for a rebuild to revoke.
+/// Makes a certificate, and notes it beside the authority in that folder, for a rebuild to revoke. Its serial
+/// follows those noted there, and the `known` ones.
 cluster::PeerCertificates issue_certificate(const std::filesystem::path& authority_folder,
-                                            const settings::ServerAddress& server);
+                                            const settings::ServerAddress& server,
+                                            cluster::Serials known = {});
 std::string serial_in(const settings::TlsFiles& files);
 /// Fills a bundle's tls folder.
 settings::TlsFiles write_certificates(const std::filesystem::path& folder,

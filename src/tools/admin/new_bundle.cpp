@@ -25,7 +25,9 @@ NewBundle::NewBundle(const std::filesystem::path& model_file, std::filesystem::p
         files_[relative(*file, model)] = os::read_file(*file);
     }
   }
+  cluster::Serials known;  // The model's serial is above the last rebuild's bound, whatever this clock says.
   if (config_.tls) {
+    known.insert(serial_in(*config_.tls));
     if (authority_folder.empty()) authority_folder = model.parent_path();
     if (!exists(authority_folder / "authority.key"))
       throw InputError("the server needs a certificate. Name the folder with authority.key as --authority");
@@ -40,7 +42,8 @@ NewBundle::NewBundle(const std::filesystem::path& model_file, std::filesystem::p
   os::make_folder(folder_);
   permissions(folder_, std::filesystem::perms::owner_all);
   if (config_.tls)
-    certificates_ = issue_certificate(authority_folder, config::find_server(servers, config_.name).value());
+    certificates_ =
+        issue_certificate(authority_folder, config::find_server(servers, config_.name).value(), known);
 }
 
 std::string NewBundle::settings_text(const config::ServerList& list) const {

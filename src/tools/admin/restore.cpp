@@ -60,13 +60,6 @@ void require_current_key(const settings::ServerConfig& server, std::uint32_t cur
                   server.signing_key_file.string(), held, current));
 }
 
-void require_good_certificate(const settings::ServerConfig& server, const cluster::Serials& revoked) {
-  if (!server.tls || !exists(server.tls->certificate) || !revoked.contains(serial_in(*server.tls))) return;
-  throw InputError(
-      "this bundle's certificate is that of a server which the feed no longer has. Give every such bundle a "
-      "new one with `kestrel certify`");
-}
-
 std::string describe_loss(const std::optional<cluster::LogPosition>& log) {
   if (!log) return "gives up whatever its disk holds";
   return fmt::format("gives up lineage {}, which has reached version {}", log->branch, log->head);
@@ -234,6 +227,7 @@ std::vector<Memory> Restoration::recall() const {
 }
 
 SettledState Restoration::settle(checkpoint::Checkpoint state, Past past, OperatorsWord word) {
+  require_good_certificates(state.revoked);
   if (word.heard.key_serial == 0 && past != Past::kWhole) {
     throw InputError(
         "the signing key may have changed since that state. Give the feed's root.key as --root, or its "
@@ -249,6 +243,27 @@ SettledState Restoration::settle(checkpoint::Checkpoint state, Past past, Operat
   require_current_key(config_, key_serial);
   if (past == Past::kWhole) require_key_everywhere(key_serial);
   return settle_authority(config_, std::move(state), past, *memories_, word);
+}
+
+/// A server with a revoked certificate would take the restore, and then be kept out by the others.
+void Restoration::require_good_certificates(cluster::Serials revoked) const {
+  revoked.merge(cluster::CertificateNotes::read(config_.certificates_file()).revoked());
+  for (const std::size_t server : answering_)
+    revoked.insert(statuses_[server]->revoked.begin(), statuses_[server]->revoked.end());
+  cluster::ServerSet refused;
+  const std::size_t self = config_.list().place_of(config_.name).value();
+  refused[self] = config_.tls && links_ && cluster::is_revoked(revoked, serial_in(*config_.tls));
+  for (const std::size_t server : answering_) {
+    if (statuses_[server]->refuses_asker) refused.set(self);
+    if (cluster::is_revoked(revoked, statuses_[server]->serial)) refused.set(server);
+  }
+  if (refused.none()) return;
+  throw InputError(fmt::format(
+      "the feed no longer takes the certificate of {}, which has been revoked, so nothing has been restored. "
+      "Replace the tls folder of each such bundle with one from `kestrel certify`, restart its server if "
+      "that "
+      "runs, and run this again",
+      names_of(refused)));
 }
 
 /// A server with a retired key vouches for no report, so a feed that runs would stop.
@@ -304,7 +319,6 @@ Lineage Restoration::begin(SettledState& settled) {
   state.lineage = cluster::lineage_after(
       std::max({heard.lineage, state.lineage, highest_known(heard.key_serial)}), os::wall_now());
   state.servers = config_.servers_revision > 0 ? config::encode_server_list(config_.list()) : "";
-  require_good_certificate(config_, state.revoked);
   stage(state);
   hold_further_changes();
   if (!settled.unmarked_root.empty()) record_seats(settled.unmarked_root);

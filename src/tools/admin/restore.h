@@ -51,6 +51,7 @@ class Restoration {
   [[nodiscard]] Lineage highest_known(std::uint32_t key_serial);
   void stage(const checkpoint::Checkpoint& state);
   void hold_further_changes() const;
+  void require_good_certificates(cluster::Serials revoked) const;
   void require_key_everywhere(std::uint32_t current) const;
   void deliver(const cluster::RestoreOrder& order);
   [[nodiscard]] cluster::ServerSet yet_to_take(Lineage lineage, const cluster::MemberStatuses& now) const;

@@ -177,6 +177,28 @@ void ServerChange::commit(std::vector<settings::ServerAddress> servers, const st
   list_ = next;
 }
 
+void ServerChange::note(const cluster::Grant& grant) const {
+  cluster::SupervisorLinks links(cluster_of(list_));
+  bool logged = false;
+  const auto is_noted = [&] {
+    const cluster::MemberStatuses statuses = links.ask_all();
+    bool stored = true;
+    for (std::size_t server = 0; server < statuses.size(); ++server) {
+      const std::optional<cluster::MemberStatus>& status = statuses[server];
+      // The grant may have revoked the very certificate that this command runs with.
+      if (!status || !status->writes || status->refuses_asker) continue;
+      const std::optional<bool> noted = links.note_certificate(server, grant);
+      logged = logged || noted.has_value();
+      stored = stored && (noted.value_or(false) || status->disk == cluster::Disk::kUnwritable);
+    }
+    return logged && stored;
+  };
+  if (holds_within(kStepPatience, is_noted)) return;
+  throw std::runtime_error(
+      "the bundle has been written, but the servers have not confirmed its certificate, so they may never "
+      "revoke it. Once the feed runs, make another with a present server's --config, and destroy this one");
+}
+
 void ServerChange::await_effect() const {
   const cluster::ClusterSettings settings = cluster_of(list_);
   cluster::SupervisorLinks links(settings);

@@ -1,6 +1,7 @@
 // Changes the servers of a running feed, one at a time.
 #pragma once
 
+#include "server/cluster/certificate_notes.h"
 #include "server/cluster/cluster_settings.h"
 #include "server/settings/server_config.h"
 
@@ -17,6 +18,8 @@ class ServerChange {
   /// hands over its work. Throws InputError if nothing has been changed, and std::runtime_error if that is
   /// unknown. `serial` is that of the certificate in any new bundle.
   void commit(std::vector<settings::ServerAddress> servers, const std::string& serial = "");
+  /// Returns once the log and every voter's disk have noted the certificate. Throws std::runtime_error.
+  void note(const cluster::Grant& grant) const;
   /// Returns once only the list's servers vote, and all of those have heard of it.
   void await_effect() const;
   /// Throws InputError if commit() would refuse so many or so few.

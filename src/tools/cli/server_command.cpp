@@ -90,9 +90,18 @@ struct ServerCommand {
                        "--confirm-off");
     }
     change.check_size(servers);
+    const bool stays = change.list().holds(server);
+    const bool has_tls = settings::load_server_config(file).tls.has_value();
+    if (has_tls && stays && action == "move" && change.answers(name)) {
+      throw InputError(name +
+                       " runs at that address, and a move revokes its certificate. Stop it first, or use add "
+                       "for a second bundle");
+    }
     const admin::NewBundle files(file, bundle, name, servers, authority);
     change.commit(std::move(servers), files.serial());
     files.write(change.list());  // At once, since the others may need this server for a seed.
+    // A change of the list notes the certificate itself.
+    if (has_tls && stays) change.note({server, files.serial(), action == "move"});
     change.await_effect();
     fmt::print("{} is at {}. Copy {} there and start it. The feed is not healthy until it votes.\n", name,
                config::HostPort{server.host, server.resp_port}.to_string(), bundle.string());
