@@ -13,3 +13,5 @@ In one run of the same load none failed, and the slowest call took 0.78 s.
 **Cost.** Holds still take up to half of the time. The read with a timeout of 0 blocked for up to 383 ms, and for 7.8 s of 15 in all.
 
 **Test.** `Guests.OvertakenTransactionsOfTwoProgramsRunAgainTogether`.
+
+**What is left.** `Guests.ATransactionsSecondRunHoldsUpNoOtherProgram` is the expected failure for that cost.

@@ -14,3 +14,5 @@ scan that it has inherited, and their reads are refused before they take any loc
 **What is left.** A descriptor that one thread opens in the very moment of another's fork is still inherited.
 
 **Test.** `test_a_forked_child_keeps_nothing_of_its_dead_parents_terminal`.
+
+`test_a_child_keeps_no_folder_that_a_thread_opened_during_the_fork` is the expected failure for what is left.

@@ -14,3 +14,6 @@
 
 **Tests.** `test_a_transaction_goes_on_when_the_first_daemon_starts_in_its_function`, `test_only_snapshots_that_have_given_no_answer_move_to_the_first_daemon`
 and `test_a_program_does_not_give_way_to_a_daemon_of_another_release`.
+
+**Expected failures.** `test_a_program_reads_on_when_its_daemon_comes_back_as_another_release` shows what is left, with a mock of that daemon.
+`test_a_snapshot_outlasts_the_first_daemons_start` shows the snapshots that cannot move, since their old values end with the terminal.

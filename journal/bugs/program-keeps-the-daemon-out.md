@@ -14,3 +14,5 @@ ended. Such an answer now lapses, and is asked for again.
 an older floor in place of the daemon's. It would also keep any unicast line. The packaged service has a folder of its own.
 
 **Test.** `Daemon.AProgramThatBeganBeforeTheFirstOneGivesItTheFolder`.
+
+`test_a_daemon_starts_on_the_folder_of_a_paused_program` is the expected failure for what is left.

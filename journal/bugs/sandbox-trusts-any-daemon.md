@@ -12,3 +12,5 @@
 and reads none for them. They still share one user's allowance. Two such users look like one, and a process is no measure, since a user can start any number.
 
 **Tests.** `test_a_program_in_a_sandbox_trusts_no_daemon_whose_user_it_cannot_tell` and `test_a_daemon_in_a_sandbox_saves_no_layout_for_a_user_that_it_cannot_tell`.
+
+`test_a_daemon_in_a_sandbox_gives_each_user_an_allowance` is the expected failure for the allowance.

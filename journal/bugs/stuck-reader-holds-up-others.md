@@ -15,3 +15,5 @@ news.
 **Cost.** Four of the largest answers can be in transit at once, not two. Two stuck programs can still hold up a third for 5 s.
 
 **Test.** `test_a_program_that_is_stuck_on_a_large_answer_holds_up_no_other`.
+
+`Guests.NorDoTwoWithTheLargestAnswers` is the expected failure for two programs.

@@ -15,3 +15,5 @@ answer. The second's snapshot goes with it.
 **Cost.** Its exit can wait for as long as such a snapshot lasts. A program's `close` does not wait.
 
 **Test.** `test_two_commands_value_at_one_time_without_a_daemon`.
+
+`Guests.KeepTheirSnapshotsWhenAProgramThatHostsEnds` is the expected failure for a program's `close`.

@@ -31,17 +31,34 @@ std::optional<int> passed_socket(const Tcp::endpoint& wanted) {
   return std::nullopt;
 }
 
+[[noreturn]] void cannot_listen(const config::HostPort& address, const boost::system::system_error& error) {
+  throw CannotListen(fmt::format("cannot listen on {}: {}", address.to_string(), error.code().message()));
+}
+
 Tcp::acceptor listen_on(asio::io_context& io, const config::HostPort& address) {
   try {
     const Tcp::endpoint wanted = resolve(io, address);
     if (const std::optional<int> socket = passed_socket(wanted)) return {io, wanted.protocol(), *socket};
     return {io, wanted};
   } catch (const boost::system::system_error& error) {
-    throw CannotListen(fmt::format("cannot listen on {}: {}", address.to_string(), error.code().message()));
+    cannot_listen(address, error);
   }
 }
 
 }  // namespace
+
+void check_can_serve(const config::HostPort& address, const std::optional<TlsFiles>& tls) try {
+  if (tls) load_identity(*tls);
+  asio::io_context io;
+  const Tcp::endpoint wanted = resolve(io, address);
+  if (passed_socket(wanted)) return;
+  // It only binds, since a client that it let connect would be cut off.
+  Tcp::acceptor trial(io, wanted.protocol());
+  trial.set_option(Tcp::acceptor::reuse_address(true));
+  trial.bind(wanted);
+} catch (const boost::system::system_error& error) {
+  cannot_listen(address, error);
+}
 
 class HttpServer::Listener {
  public:

@@ -48,6 +48,9 @@ class CannotListen : public InputError {
   using InputError::InputError;
 };
 
+/// Throws what a server that started now would throw, and keeps nothing.
+void check_can_serve(const config::HostPort& address, const std::optional<TlsFiles>& tls);
+
 /// Is told the address once it is taken, and before any request is answered.
 using OnListening = std::function<void(const config::HostPort&)>;
 

@@ -1,7 +1,5 @@
 #include "terminal/http/gateway.h"
 
-#include <fmt/format.h>
-
 #include "terminal/http/http_output.h"
 
 namespace kestrel::http {
@@ -31,11 +29,8 @@ Service service_of(Routes& routes, const Access& access, const config::HostPort&
 }  // namespace
 
 Gateway::Gateway(Terminal& terminal, FeedId feed, LayoutFolders layouts, const config::HostPort& address,
-                 const Access& access, const OnListening& on_listening) try
+                 const Access& access, const OnListening& on_listening)
     : routes_(terminal, feed, std::move(layouts), access.tokens),
-      server_(address, service_of(routes_, access, address), on_listening) {
-} catch (const CannotListen& error) {
-  throw InputError(fmt::format("{}. Choose another with --listen", error.what()));
-}
+      server_(address, service_of(routes_, access, address), on_listening) {}
 
 }  // namespace kestrel::http

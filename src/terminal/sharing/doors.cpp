@@ -78,8 +78,7 @@ os::Descriptor Door::listen(bool for_everybody) const {
   if (bind(socket.get(), address.get(), address.size) != 0 ||
       (!folder.empty() && chmod(address.path.c_str(), for_everybody ? 0666 : 0600) != 0) ||
       ::listen(socket.get(), SOMAXCONN) != 0)
-    os::throw_errno("cannot listen " +
-                    (folder.empty() ? "as the machine's daemon" : "in " + folder.string()));
+    os::throw_errno("cannot listen " + (folder.empty() ? "on this machine" : "in " + folder.string()));
   return socket;
 }
 
@@ -108,6 +107,14 @@ std::vector<Door> path_doors(const config::TerminalConfig& config) {
   return doors;
 }
 
+// Programs in two containers may share a network, and have different folders at one path.
+Door program_door(const config::TerminalConfig& config) {
+  Door door = path_door(config, geteuid());
+  struct stat mounts {};
+  door.name += fmt::format("-{:x}", stat("/proc/self/ns/mnt", &mounts) == 0 ? mounts.st_ino : 0);
+  return door;
+}
+
 std::vector<Door> other_releases_doors(const config::TerminalConfig& config) {
   const Door own = folder_door(config);
   const std::string stem = own.name.substr(0, own.name.rfind('-'));
@@ -127,7 +134,7 @@ bool is_any_attended(const std::vector<Door>& doors) {
 OpenDoors::OpenDoors(const config::TerminalConfig& config, bool is_daemon)
     : folder_(folder_door(config)),
       machine_(daemon_door(config, geteuid())),
-      path_(path_door(config, geteuid())),
+      path_(is_daemon ? path_door(config, geteuid()) : program_door(config)),
       is_daemon_(is_daemon) {
   const bool was_left = unlink((folder_.folder / folder_.name).c_str()) == 0;
   mend();
@@ -136,6 +143,8 @@ OpenDoors::OpenDoors(const config::TerminalConfig& config, bool is_daemon)
 }
 
 OpenDoors::~OpenDoors() {
+  // Closing would leave it open in a child that is just being started.
+  if (for_path_.get() >= 0) shutdown(for_path_.get(), SHUT_RDWR);
   if (file_ != 0 && file_of(folder_) == file_) unlink((folder_.folder / folder_.name).c_str());
 }
 
@@ -151,7 +160,7 @@ std::string OpenDoors::mend() {
     }
   };
   if (is_daemon_ && on_machine_.get() < 0) open(machine_, on_machine_);
-  if (is_daemon_ && for_path_.get() < 0) open(path_, for_path_);
+  if (for_path_.get() < 0) open(path_, for_path_);
   if (file_of(folder_) == 0 && open(folder_, in_folder_)) file_ = file_of(folder_);
   return warning;
 }

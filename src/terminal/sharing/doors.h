@@ -12,7 +12,7 @@ namespace kestrel::sharing {
 
 struct Door {
   std::string name;
-  std::filesystem::path folder;  ///< Empty for a daemon's abstract socket.
+  std::filesystem::path folder;  ///< Empty for an abstract socket.
   uid_t user = 0;                ///< Whose that must be.
 
   /// Nothing if nobody listens there, or the wrong user does.
@@ -28,6 +28,8 @@ std::vector<uid_t> trusted_users();
 std::vector<Door> trusted_daemon_doors(const config::TerminalConfig& config);
 /// Those of them that serve this state folder. Unlike the folder's own door, these outlast its deletion.
 std::vector<Door> path_doors(const config::TerminalConfig& config);
+/// The same for a program of this user's that runs the folder's terminal.
+Door program_door(const config::TerminalConfig& config);
 /// Those in the state folder that this release cannot speak to.
 std::vector<Door> other_releases_doors(const config::TerminalConfig& config);
 bool is_any_attended(const std::vector<Door>& doors);

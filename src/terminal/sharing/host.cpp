@@ -164,8 +164,8 @@ class HostingTerminal final : public runtime::OwnTerminal {
 
 std::shared_ptr<runtime::StateFolder> take_folder(const config::TerminalConfig& config) try {
   auto folder = std::make_shared<runtime::StateFolder>(config.state_folder, config.feed);
-  if (is_any_attended(path_doors(config)))
-    throw InputError(config.state_folder.string() + " was deleted, but a daemon still runs on it");
+  if (is_any_attended(path_doors(config)) || program_door(config).knock())
+    throw InputError(config.state_folder.string() + " was deleted, but a terminal still runs on it");
   return folder;
 } catch (const InputError& error) {
   throw FolderTaken(error.what());

@@ -22,7 +22,7 @@ Hosts hosts_for(const config::TerminalConfig& config, const TerminalOptions& opt
   Hosts hosts;
   hosts.doors = [config, daemon_doors] {
     std::vector<Door> all = daemon_doors();
-    all.insert(all.begin(), folder_door(config));
+    all.insert(all.begin(), {folder_door(config), program_door(config)});
     return all;
   };
   hosts.has_daemon = [config, daemon_doors] {

@@ -33,6 +33,20 @@ Connection joined(const TestFeed& feed) {
   return connection;
 }
 
+/// One whose answer of that many keys has begun to come, and is not taken.
+Connection stuck_on_answer(const TestFeed& feed, std::size_t keys) {
+  Connection stuck = joined(feed);
+  const ReadCall large{
+      .query = {.keys = std::vector(keys, numbered_key(1)), .fields = std::vector<std::string>(100, "bid")}};
+  const Bytes call = make_frame(CallKind::kRead, 0, std::vector<ObjectId>(), Duration(kPatience), large);
+  stuck.send(call, never_give_up);
+  for (FrameHead head{}; ReplyKind((head = stuck.receive_head(never_give_up)).kind) != ReplyKind::kResult;) {
+    std::ignore = stuck.receive_body(head, never_give_up);
+    if (ReplyKind(head.kind) == ReplyKind::kUnavailable) stuck.send(call, never_give_up);
+  }
+  return stuck;
+}
+
 struct BoardTest : testing::Test {
   static Answer answer_of(std::int64_t number) {
     Answer answer{.table = {1000, 1}};
@@ -315,6 +329,30 @@ TEST_F(Guests, ATransactionThatIsStuckLetsTheOthersGoOn) {
   EXPECT_GE(runs, 3);
 }
 
+TEST_F(Guests, ATransactionsSecondRunHoldsUpNoOtherProgram) {
+  Duration longest{};
+  // A gap ends a hold early, so a slow machine may need several tries.
+  for (int tries = 0; tries < 20 && longest < 900ms; ++tries) {
+    int runs = 0;
+    Instant first_ended;
+    guest.transact(
+        [&](Transaction& reads) {
+          const std::uint64_t version = reads.read(moving_bids()).stamp.version;
+          if (++runs > 2) return;
+          wait_until([&] { return host->read(moving_bids(), kPatience).stamp.version > version; });
+          if (runs == 2) {
+            longest = std::max(longest, os::local_now() - first_ended);
+            return;
+          }
+          std::this_thread::sleep_for(500ms);  // This earns it the longest hold.
+          first_ended = os::local_now();
+        },
+        kPatience);
+  }
+  expect_failure("the other program waited",
+                 [&] { EXPECT_LT(longest, 900ms) << "the other program waited"; });
+}
+
 TEST_F(Guests, OvertakenTransactionsOfTwoProgramsRunAgainTogether) {
   Terminal other(feed.file());
   const auto overtake = [&](std::uint64_t version) {
@@ -405,17 +443,25 @@ TEST_F(Guests, ABadOrOversizedCallEndsOnlyItsOwnConnection) {
 }
 
 TEST_F(Guests, AReaderThatTakesNothingHoldsUpNobody) {
-  const Connection stuck = joined(feed);
-  const ReadCall large{
-      .query = {.keys = std::vector(5000, numbered_key(1)), .fields = std::vector<std::string>(100, "bid")}};
-  stuck.send(make_frame(CallKind::kRead, 0, std::vector<ObjectId>(), Duration(kPatience), large),
-             never_give_up);
-  for (FrameHead head{}; ReplyKind((head = stuck.receive_head(never_give_up)).kind) != ReplyKind::kResult;)
-    std::ignore = stuck.receive_body(head, never_give_up);
+  const Connection stuck = stuck_on_answer(feed, 5000);
   const std::uint64_t version = guest.watch(moving_bids()).read(kPatience).stamp.version;
   wait_until([&] { return guest.read(moving_bids(), kPatience).stamp.version > version; });
   EXPECT_EQ(host->status().reading("attached_programs"), 2U)
       << "the other was served before this one was dropped";
+}
+
+TEST_F(Guests, NorDoTwoWithTheLargestAnswers) {
+  std::string setback;
+  // The host drops a stuck reader after 5 s, so a slow machine may need several tries.
+  for (int tries = 0; tries < 10 && !setback.starts_with("too many large calls"); ++tries) {
+    const std::array stuck{stuck_on_answer(feed, 45'000), stuck_on_answer(feed, 45'000)};
+    try {
+      std::ignore = guest.read(moving_bids(250), 0s);
+    } catch (const Unavailable& unavailable) {
+      setback = unavailable.progress().reason;
+    }
+  }
+  expect_failure("too many large calls", [&] { EXPECT_EQ(setback, ""); });
 }
 
 TEST_F(Guests, SnapshotsAreBoundedAndEndWithTheirProgram) {
@@ -475,6 +521,19 @@ TEST(Daemon, AProgramThatBeganBeforeTheFirstOneGivesItTheFolder) {
   EXPECT_THROW(std::ignore = snapshot.read(moving_bids(), kPatience), Aborted);
   program.close();
   EXPECT_THROW(std::ignore = watch.read(kPatience), Cancelled);
+}
+
+TEST(DeletedFolder, StaysWithTheProgramThatRunsItsTerminal) {
+  TestFeed feed;
+  const std::filesystem::path folder = config_of(feed).state_folder;
+  feed.deaf = true;
+  Terminal first(feed.file(), feed.options());
+  std::filesystem::rename(folder, folder.parent_path() / "deleted");
+  Terminal second(feed.file());
+  ASSERT_TRUE(second.status().attached);
+  feed.deaf = false;
+  for (Terminal* each : {&first, &second})
+    EXPECT_NO_THROW(std::ignore = each->read(moving_bids(), kPatience));
 }
 
 TEST(Daemon, KeepsItsFolderFromAProgramThatStartsJustAfterThatWasDeleted) {

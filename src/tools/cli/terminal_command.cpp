@@ -2,6 +2,8 @@
 #include <malloc.h>
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "base/http/page_server.h"
 #include "base/os/clock.h"
 #include "base/os/descriptor_limit.h"
@@ -53,6 +55,25 @@ void reload_tokens(http::Tokens& tokens, std::string& problem) try {
     spdlog::warn("The file of tokens cannot be used: {}", problem);
 }
 
+/// Tries the addresses before the terminal opens, since a program that runs one gives it up for the daemon.
+class Addresses {
+ public:
+  /// Throws InputError if the daemon could not serve there.
+  config::HostPort take(const char* option, const std::string& text, const http::Access* access) try {
+    config::HostPort address = config::HostPort::parse(text);
+    if (access != nullptr) access->check(address);
+    if (address.port != 0 && !taken_.insert(address.to_string()).second)
+      throw http::CannotListen(text + " is named twice");
+    http::check_can_serve(address, access != nullptr ? access->tls : std::nullopt);
+    return address;
+  } catch (const http::CannotListen& error) {
+    throw InputError(fmt::format("{}. Choose another with {}", error.what(), option));
+  }
+
+ private:
+  std::set<std::string> taken_;
+};
+
 struct RunTerminal {
   TerminalFlags terminal_flags;
   std::string listen = "127.0.0.1:7800";
@@ -79,19 +100,23 @@ struct RunTerminal {
                    "A host:port that serves /metrics alone, and need not be loopback");
   }
 
-  [[nodiscard]] http::Access access_at(const config::HostPort& address) const {
+  [[nodiscard]] http::Access main_access() const {
     http::Access access{.origins = origins};
     if (!tls.certificate.empty()) access.tls = tls;
     if (!token_file.empty()) access.tokens = std::make_shared<http::Tokens>(token_file);
-    access.check(address);
     return access;
   }
 
   [[nodiscard]] int run() const {
-    const config::HostPort address = config::HostPort::parse(listen);
-    const http::Access access = access_at(address);
-    const std::optional<config::HostPort> metrics_address =
-        metrics_listen.empty() ? std::nullopt : std::optional(config::HostPort::parse(metrics_listen));
+    const http::Access access = main_access();
+    const http::Access local_access;
+    Addresses addresses;
+    const config::HostPort address = addresses.take("--listen", listen, &access);
+    std::optional<config::HostPort> local_address;
+    if (!local_listen.empty()) local_address = addresses.take("--local-listen", local_listen, &local_access);
+    std::optional<config::HostPort> metrics_address;
+    if (!metrics_listen.empty())
+      metrics_address = addresses.take("--metrics-listen", metrics_listen, nullptr);
     os::raise_descriptor_limit();
     const std::unique_ptr<Terminal> terminal = terminal_flags.open(Sharing::kMachine);
     const config::TerminalConfig settings = terminal_flags.settings();
@@ -114,9 +139,8 @@ struct RunTerminal {
                                 is_open ? announce : http::OnListening());
     spdlog::info("Serving {}://{}/", access.tls ? "https" : "http", gateway.address().to_string());
     std::optional<http::Gateway> local;
-    if (!local_listen.empty()) {
-      local.emplace(*terminal, settings.feed, layouts, config::HostPort::parse(local_listen), http::Access(),
-                    nullptr);
+    if (local_address) {
+      local.emplace(*terminal, settings.feed, layouts, *local_address, local_access, nullptr);
       spdlog::info("Serving http://{}/", local->address().to_string());
     }
     std::optional<http::PageServer> metrics;
