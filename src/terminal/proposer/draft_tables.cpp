@@ -135,6 +135,9 @@ void take_decimal_mark(Draft& draft, const std::vector<Place>& places) {
   if (chosen.empty() && !found.is_shown) return;
   draft.layout.decimal_mark = chosen.empty() ? found.mark : chosen.front();
   draft.layout.separator = draft.sheet.separator;
+  draft.layout.mark_is_firm = false;
+  if (!found.is_shown)
+    draft.layout.mark_is_firm = decimal_mark_in(draft.sheet, draft.layout, places).mark != chosen.front();
 }
 
 }  // namespace

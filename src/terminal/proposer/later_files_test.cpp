@@ -3,6 +3,7 @@
 
 #include "expected_failure.h"
 #include "terminal/proposer/test_desk.h"
+#include "terminal/valuation/layout_store.h"
 #include "terminal/valuation/names.h"
 
 namespace kestrel::valuation {
@@ -135,6 +136,123 @@ TEST(Funds, AreAskedAboutAgainOnlyOnceTheirOwnRowChanges) {
   EXPECT_EQ(desk.confirm("Symbol,Qty / BTC,2 / AAA,1"), "'line 2' is still open");
   ASSERT_EQ(desk.confirm("Symbol,Qty / DE0007000001,200", {{"line 2", "count"}}), "20000 EUR");
   EXPECT_EQ(desk.value("Symbol,Qty / DE0007000001,300"), "30000 EUR");
+}
+
+TEST(CashAmounts, AreTheConvertedValueBesideAZeroQuantity) {
+  Desk desk;
+  const std::string start = "Ticker,Anzahl,Wert EUR / AAA,10,90.00 / BBB,5,90.00 / EEE,4,20.00 / Cash EUR,";
+  ASSERT_EQ(desk.confirm(start + ",4000.00", {{"Wert EUR", "converted value"}, {"line 5", "cash EUR"}}),
+            "4020 EUR; 200 USD");
+  EXPECT_EQ(desk.value(start + "0,5000.00"), "5020 EUR; 200 USD");
+}
+
+TEST(CashAmounts, MayStandUnderThePrices) {
+  Desk desk;
+  const std::string start = "Ticker,Shares,Price / AAA,10,10 / Cash,";
+  ASSERT_EQ(desk.confirm(start + "4000,1", {{"line 3", "cash USD"}}), "4100 USD");
+  for (const char* cells : {"1,5000.00", "0,5000.00", "-1,5000.00", "2,5000.00", "1,100.00"})
+    EXPECT_EQ(desk.value(start + cells), "partial 100 USD") << cells;
+  for (const char* cells : {"5000,1.00", "5000,5000.00", "5000,100.00", "5000,0.92", "5000,0.00"})
+    EXPECT_EQ(desk.value(start + cells), "5100 USD") << cells;
+}
+
+TEST(CashAmounts, AreAskedAboutIfALineComesTwice) {
+  Desk desk;
+  ASSERT_EQ(desk.confirm("Ticker,Shares / AAA,10 / Cash,4000", {{"line 3", "cash USD"}}), "4100 USD");
+  const std::string twice = "Ticker,Shares / Cash,5000 / AAA,10 / Cash,5000";
+  EXPECT_EQ(desk.value(twice), "unconfirmed 10100 USD");
+  EXPECT_EQ(desk.confirm(twice, {{"repeats", "add"}}), "10100 USD");
+}
+
+TEST(ConfirmedMark, IsAskedAboutBesideUnreadFiguresWithTheOther) {
+  Desk desk;
+  ASSERT_EQ(desk.confirm("Ticker;Anzahl;Einstand / EEE;2,5;4,40"), "12.5 EUR");
+  EXPECT_EQ(desk.value("Ticker;Anzahl;Einstand / EEE;2.125;4,40"), "10625 EUR");
+  const std::string points = "Ticker;Anzahl;Einstand / EEE;2.125;4.40";
+  EXPECT_EQ(desk.value(points), "unconfirmed 10.625 EUR");
+  EXPECT_EQ(desk.confirm(points, {{"decimal mark", "."}}), "10.625 EUR");
+}
+
+TEST(ConfirmedMark, MayBeChosenAgainstThem) {
+  Desk desk;
+  EXPECT_EQ(desk.confirm("Ticker;Anzahl;Zeit / EEE;2.125;10.30", {{"decimal mark", ","}, {"Zeit", "free"}}),
+            "10625 EUR");
+  EXPECT_EQ(desk.value("Ticker;Anzahl;Zeit / EEE;1.000;10.45"), "5000 EUR");
+}
+
+TEST(SkippedTables, TakeNoRowThatWasAddedBelow) {
+  Desk desk{.file = {.layouts = layouts_with_shipped({})}};
+  const std::string download =
+      "Account Number,Investment Name,Symbol,Shares,Share Price,Total Value, / 123,APPLE "
+      "INC,AAPL,10,200,2000, / "
+      "Account Number,Trade Date,Settlement Date,Transaction Type,Transaction Description,Investment "
+      "Name,Symbol,"
+      "Shares,Share Price,Principal Amount,Commission Fees,Net Amount,Accrued Interest,Account Type, / "
+      "123,2026-12-01,2026-12-02,Buy,Buy,APPLE INC,AAPL,10,190,-1900,0,-1900,0,CASH,";
+  ASSERT_EQ(desk.value(download), "2000 USD");
+  for (const char* row :
+       {"KO,100", "KO,100,60,,,,,,,,,,,,", ",Cash at bank,,,,5000", "Cash,,,,,,,,,,,5000",
+        "999,COCA COLA,KO,100,60,6000,elsewhere", "999,COCA COLA,KO,100,60,6000,,elsewhere"})
+    EXPECT_THAT(desk.value(download + " / " + row), StartsWith("unconfirmed")) << row;
+}
+
+TEST(SavedAlias, TakesNoSecurityOfAnotherName) {
+  Desk desk;
+  const std::string header = "Ticker,Name,Currency,Qty / ";
+  const std::string own = "T,Eta SA,EUR,10";
+  ASSERT_EQ(desk.confirm(header + own, {{"alias T", "EEE"}}), "50 EUR");
+  EXPECT_EQ(desk.value(header + "T,Eta SA,EUR,20"), "100 EUR");
+  for (const char* row : {"T,AT&T Inc,USD,5", "T,Tau AG,EUR,5"}) {
+    desk.value(header + row);
+    EXPECT_TRUE(desk.last.partial()) << row;
+  }
+  EXPECT_EQ(desk.confirm(header + own + " / T,AT&T Inc,USD,5", {{"alias AT&T Inc", "T"}}), "100 USD; 50 EUR");
+  EXPECT_EQ(desk.confirm(header + "T,Eta Holding,USD,10", {{"alias T", "EEE"}}), "50 EUR");
+}
+
+TEST(SavedAlias, NorOneInAnotherCurrencyUntilThatIsConfirmed) {
+  Desk desk;
+  ASSERT_EQ(desk.confirm("Symbol,Qty,Currency / T,10,EUR", {{"alias T", "EEE"}}), "50 EUR");
+  EXPECT_EQ(desk.value("Symbol,Qty,Currency / T,10,USD"), "unconfirmed 50 EUR");
+  ASSERT_EQ(desk.confirm("Symbol,Qty,Currency / T,10,USD"), "50 EUR");
+  EXPECT_EQ(desk.value("Symbol,Qty,Currency / T,20,USD"), "100 EUR");
+}
+
+TEST(Names, AreAskedAboutAgainOnceTheFeedsIsAnother) {
+  Desk desk;
+  const std::string start = "Ticker,Company,Shares / JPM,JPMorgan Chase,";
+  ASSERT_EQ(desk.confirm(start + "10"), "2000 USD");
+  desk.feed += " name";
+  desk.names_have_aired = false;
+  EXPECT_EQ(desk.value(start + "10"), "2000 USD");
+  desk.names_have_aired = true;
+  EXPECT_EQ(desk.value(start + "10"), "unconfirmed 2000 USD");
+  ASSERT_EQ(desk.confirm(start + "10"), "2000 USD");
+  EXPECT_EQ(desk.value(start + "20"), "4000 USD");
+}
+
+TEST(Factors, AreNotAppliedOnTopOfMultipliersThatTheFeedGains) {
+  Desk desk;
+  const std::string text = "Ticker,Type,Qty / AAA,Stock,10 / AAA240621C10,Option,2";
+  ASSERT_EQ(desk.confirm(text, {{"Type:Option", "times 100"}, {"Type:Stock", "count"}, {"line 3", "count"}}),
+            "500 USD");
+  desk.feed += " multiplier";
+  EXPECT_EQ(desk.value(text), "partial 100 USD");
+  EXPECT_EQ(desk.confirm(text, {{"Type:Option", "count"}}), "500 USD");
+  EXPECT_EQ(desk.confirm(text, {{"Type:Option", "times 0.5"}}), "300 USD");
+}
+
+TEST(ZeroPrice, IsHeldAgainstTheFilesFiguresUntilThereIsAnother) {
+  for (const char* text : {"Symbol,Qty,Price\nHALT,100,55\n", "Symbol,Qty,Value\nHALT,100,5500\n"}) {
+    const HoldingsFile file{.sheet = read_holdings(csv::whole_text(text))};
+    Market market;
+    const auto doubt_at = [&](double price) {
+      market.learn("HALT", {.listed = true, .price = price, .currency = "USD"});
+      return settle(file, proposer::propose, market).holdings.at(0).doubt;
+    };
+    EXPECT_NE(doubt_at(0), "") << text;
+    EXPECT_EQ(doubt_at(54), "") << text;
+  }
 }
 
 }  // namespace

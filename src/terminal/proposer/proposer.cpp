@@ -20,6 +20,8 @@ void take_aliases(Draft& draft) {
     const std::string symbol = id.substr(kPrefix.size());
     draft.layout.aliases[symbol] = *draft.answer(id);
     if (key.empty()) draft.layout.aliases.erase(symbol);
+    // It is given for the names in this file.
+    if (draft.layout.known.contains(symbol)) draft.layout.known[symbol].clear();
   }
 }
 
@@ -49,6 +51,7 @@ void remember(Draft& draft) {
       draft.layout.known[holding.symbol].insert(folded(holding.name));
   }
   draft.layout.required.merge(later_cash);
+  for (const std::string& mismatch : draft.reading->mismatches) draft.layout.known.try_emplace(mismatch);
 }
 
 }  // namespace

@@ -18,6 +18,8 @@ namespace {
 constexpr double kNearRatio = 1.25;
 /// A value over quantity times price, which may differ by accrued interest or the time of day.
 constexpr double kMostMisfit = 1.1;
+/// A chosen factor over a multiplier, if the two may mean the same.
+constexpr double kMostApartMultipliers = 20;
 constexpr const char* kCutRow = "the file ends in the middle of this row";
 
 /// Whether this cell and the next could be one number, such as 1,200 or 1,25,000, that its commas have split.
@@ -60,7 +62,9 @@ class Checker {
     for (std::size_t index = 0; index < reading_.rows.size(); ++index) check_cash(index);
     for_each_line([&](const Line& line) {
       if (line.holding.doubt.empty()) line.holding.doubt = doubt_of(line);
-      if (line.quote.listed) check_name(line);
+      if (!line.quote.listed || !line.holding.doubt.empty()) return;
+      check_name(line);
+      check_mismatches(line);
     });
     check_shortened_amounts();
     check_unnamed_rates();
@@ -99,6 +103,12 @@ class Checker {
       const double expected = holding.quantity.approximate() * price * multiplier();
       if (!use.value || expected == 0) return {};
       return expected < 0 ? std::abs(*use.value / expected) : *use.value / expected;
+    }
+    /// The feed or the file may have gained multipliers since a factor was chosen in place of one.
+    [[nodiscard]] bool may_have_multiplier_twice() const {
+      return (use.factor - 1) * (multiplier() - 1) > 0 &&
+             is_within(use.factor / multiplier(), kMostApartMultipliers) &&
+             !is_within(misfit().value_or(0), kMostMisfit);
     }
     [[nodiscard]] const Column& converted_column() const {
       return table.columns[table.find(Role::kConvertedValue).value()];
@@ -201,11 +211,28 @@ class Checker {
     if (columns.size() != 1 || has_rate || !has_odd_decimals(row.cell(columns[0]), columns[0])) return {};
     if (reading_.shows_mark && !is_currency(cash.key)) return {};  // A dinar has three.
     if (reading_.shows_mark) return "its amount has three decimals, or is it thousands? Write it with two";
-    if (layout_.decimal_mark == 0 || layout_.separator != sheet_.separator)
+    if (layout_.decimal_mark != reading_.decimal_mark || layout_.separator != sheet_.separator)
       reading_.news.push_back(
           {News::Kind::kDecimalMark, index,
            fmt::format("Line {}: the cash can be read with either decimal mark.", row.line)});
     return {};
+  }
+
+  /// Cash may be written as one unit, or none, at the price of its amount. A true price is par or a rate.
+  [[nodiscard]] bool may_have_amount_as_price(const Row& row, const Table& table, const RowReading& use,
+                                              const std::string& currency) const {
+    if (!use.quantity || use.price.value_or(0) == 0) return false;
+    const double price = std::abs(*use.price);
+    const double quantity = std::abs(use.quantity->approximate());
+    if (price == quantity || is_within(price, kMostApartAlone)) return false;
+    const auto has = [&](Role role) { return figure_in(row.cell(table.find(role)), reading_.decimal_mark); };
+    if (has(Role::kValue) || has(Role::kConvertedValue))
+      return quantity == 1 && !is_within(std::abs(use.value.value_or(0)), kMostApartAlone);
+    const auto is_rate = [&](const std::string& other) {
+      const double rate = rough_rate(currency, other);
+      return is_within(price / rate, kMostApartAlone) || is_within(price * rate, kMostApartAlone);
+    };
+    return quantity <= 1 || !(price == 100 || is_rate("USD") || std::ranges::any_of(currencies_, is_rate));
   }
 
   void check_cash(std::size_t index) {
@@ -214,8 +241,11 @@ class Checker {
     Holding& holding = reading_.holdings[*use.holding];
     use.worth = holding.quantity.approximate();
     holding.doubt = doubt_of_cash_cells(index, holding);
-    if (!use.place.table || !use.value) return;
+    if (!use.place.table) return;
     const Table& table = layout_.tables[*use.place.table];
+    if (may_have_amount_as_price(sheet_.rows[index], table, use, holding.key))
+      holding.doubt = "its quantity and its price are different amounts of cash";
+    if (!use.value) return;
     const std::optional<std::size_t> converted =
         table.find(Role::kValue) ? std::nullopt : table.find(Role::kConvertedValue);
     const bool needs_no_rate = currencies_ == std::set{holding.key};
@@ -240,6 +270,9 @@ class Checker {
       return fmt::format("the file's multiplier is {}, but the feed's is {}", line.holding.multiplier->text(),
                          line.quote.multiplier ? line.quote.multiplier->text() : "1");
     }
+    if (line.may_have_multiplier_twice())
+      return fmt::format("it has both 'times {:g}' and a multiplier of {:g}: choose count instead",
+                         line.use.factor, line.multiplier());
     if (line.is_in_other_currency() && !line.use.is_aliased && !line.use.is_exempt)
       return fmt::format("in {}, not {}: give an alias{}", line.quote.currency, line.currency,
                          line.cell(Role::kCurrency).empty() && !line.cell(Role::kValue).empty()
@@ -321,7 +354,9 @@ class Checker {
         return fmt::format("its {} {} is no number", name_of(role), in_quotes(cell));
     }
     const bool has_price = line.use.price && *line.use.price != 0;
-    const double move = has_price && *line.quote.price != 0 ? *line.use.price / line.feeds_price() : 1;
+    if (*line.quote.price == 0 && (has_price || line.use.value.value_or(0) != 0))
+      return "the feed's price is 0, and the file's is not";
+    const double move = has_price ? *line.use.price / line.feeds_price() : 1;
     if (!may_be_move(move))
       return fmt::format("the file's price is {:g}, and the feed's {:g}: a split, or another security?",
                          *line.use.price, *line.quote.price);
@@ -371,12 +406,10 @@ class Checker {
   /// Only the feed's own name bears out a new one. A name that has changed may have no word besides, since it
   /// may now say "sold".
   void check_name(const Line& line) {
-    if (is_blank(line.holding.name) || line.use.is_ruled || line.use.is_aliased ||
-        !line.holding.doubt.empty())
-      return;
-    const auto known = layout_.known.find(line.holding.symbol);
-    const bool had_name = known != layout_.known.end() && !known->second.empty();
-    if (had_name && known->second.contains(folded(line.holding.name))) return;
+    if (is_blank(line.holding.name) || line.use.is_ruled || line.use.is_aliased) return;
+    const std::set<std::string>& names = layout_.names_of(line.holding.symbol);
+    const bool had_name = !names.empty();
+    if (names.contains(folded(line.holding.name))) return;
     const std::vector<std::string> words = words_of(line.holding.name);
     const std::string_view feeds_name = market_.name(line.holding.key);
     const std::vector<std::string> feeds_words = words_of(feeds_name);
@@ -389,6 +422,27 @@ class Checker {
     reading_.news.push_back({News::Kind::kName, line.index,
                              fmt::format("Line {}: the name {} is new for {}.", line.row.line,
                                          in_quotes(line.holding.name), in_quotes(line.holding.symbol))});
+  }
+
+  /// A confirmation lets a row differ from the feed only as it did then. A ticker may since have passed to
+  /// another company, and a symbol with an alias may now be that of another market.
+  void check_mismatches(const Line& line) {
+    const Holding& holding = line.holding;
+    const auto note = [&](const std::string& how, bool is_news, const std::string& what) {
+      const std::string& mismatch = *reading_.mismatches.insert(holding.symbol + " <" + how + ">").first;
+      if (is_news && !layout_.known.contains(mismatch))
+        reading_.news.push_back(
+            {News::Kind::kName, line.index, fmt::format("Line {}: {}.", line.row.line, what)});
+    };
+    if (line.use.has_saved_alias && line.is_in_other_currency())
+      note("in " + line.currency, true,
+           fmt::format("it is in {}, and its alias {} in {}", line.currency, in_quotes(holding.key),
+                       line.quote.currency));
+    if (line.use.is_aliased || holding.name.empty() || holding.name == holding.symbol) return;
+    const std::string_view name = market_.name_if_aired(holding.key);
+    if (!name.empty() && !are_alike_names(holding.name, name))
+      note("as " + folded(name), layout_.names_of(holding.symbol).contains(folded(holding.name)),
+           fmt::format("the feed now calls {} {}", in_quotes(holding.symbol), in_quotes(name)));
   }
 
   void check_shortened_amounts() {

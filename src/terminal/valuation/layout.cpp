@@ -78,6 +78,12 @@ bool Table::is_headed_by(const Row& row) const {
   return true;
 }
 
+const std::set<std::string>& Layout::names_of(std::string_view symbol) const {
+  static const std::set<std::string> kNone;
+  const auto found = known.find(symbol);
+  return found == known.end() ? kNone : found->second;
+}
+
 std::string fingerprint(std::string_view text) {
   return fmt::format("{:08x}", XXH32(text.data(), text.size(), 0));
 }

@@ -119,13 +119,16 @@ struct Layout {
   Aliases aliases;
   char decimal_mark = 0;  ///< For numbers that either would explain, in a file with this separator.
   char separator = ',';
+  bool mark_is_firm = false;  ///< It was chosen though figures that are not read have the other.
 
   // What the files that were confirmed had.
   std::set<std::string> required;  ///< Lines, so that a file cut short is noticed.
   std::set<std::string> signs;     ///< Each is what negates some amounts, and then the sign that they had.
-  std::map<std::string, std::set<std::string>, std::less<>> known;  ///< Symbols, and their folded names.
-  std::set<std::string> overrules;                                  ///< The fingerprints of other layouts.
+  /// Symbols, and their folded names. Also each way in which a row differed from the feed, with no names.
+  std::map<std::string, std::set<std::string>, std::less<>> known;
+  std::set<std::string> overrules;  ///< The fingerprints of other layouts.
 
+  [[nodiscard]] const std::set<std::string>& names_of(std::string_view symbol) const;
   bool operator==(const Layout&) const = default;
 };
 

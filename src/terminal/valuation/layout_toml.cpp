@@ -121,6 +121,7 @@ std::string to_toml(const Layout& layout) {
     text += fmt::format("decimal_mark = \"{}\"\nseparator = {}\n", layout.decimal_mark,
                         toml_string({&layout.separator, 1}));
   }
+  if (layout.mark_is_firm) text += "mark_is_firm = true\n";
   if (layout.repeats) text += layout.repeats->open ? "repeats = \"?\"\n" : "repeats = true\n";
   if (layout.repeated_tables)
     text += fmt::format("repeated_tables = {}\n", layout.repeated_tables->open ? "\"?\"" : "true");
@@ -153,11 +154,12 @@ Layout parse_layout(std::string_view toml) try {
   const toml::table file = toml::parse(toml);
   if (file["format"].value<std::int64_t>() != kLayoutFormat)
     throw InputError(fmt::format("this release reads layouts with format = {}", kLayoutFormat));
-  with_only(&file, {"format", "decimal_mark", "separator", "repeats", "repeated_tables", "required", "signs",
-                    "overrules", "tables", "rows", "lines", "aliases", "known"});
+  with_only(&file, {"format", "decimal_mark", "separator", "mark_is_firm", "repeats", "repeated_tables",
+                    "required", "signs", "overrules", "tables", "rows", "lines", "aliases", "known"});
   Layout layout{.lines = rules_at(file.get("lines")),
                 .decimal_mark = character_at(file.get("decimal_mark"), ".,", 0),
                 .separator = character_at(file.get("separator"), ",;\t|", ','),
+                .mark_is_firm = node_as<toml::value<bool>>(file.get("mark_is_firm"), "true or false").get(),
                 .required = folded_texts_at(file.get("required")),
                 .signs = folded_texts_at(file.get("signs")),
                 .overrules = folded_texts_at(file.get("overrules"))};

@@ -19,12 +19,21 @@ std::string_view Market::name(const std::string& key) {
   return {};
 }
 
+std::string_view Market::name_if_aired(const std::string& key) {
+  const Quote& quote = need(key);
+  if (quote.name) return *quote.name;
+  heeds_names_ = true;
+  return {};
+}
+
 bool Market::learn(const std::string& key, Quote quote) {
   const auto [place, is_new] = quotes_.try_emplace(key);
   Quote& known = place->second;
+  // A price of zero may only mean that there has been no trade yet.
+  const bool is_first_price = quote.price && (!known.price || (known.price == 0 && quote.price != 0));
   const bool is_same = !is_new && known.listed == quote.listed &&
                        known.is_unreadable == quote.is_unreadable && known.currency == quote.currency &&
-                       known.multiplier == quote.multiplier && (known.price || !quote.price) &&
+                       known.multiplier == quote.multiplier && !is_first_price &&
                        (!known.name || !quote.name || known.name == quote.name);
   if (!is_same) {
     known = std::move(quote);
@@ -32,13 +41,14 @@ bool Market::learn(const std::string& key, Quote quote) {
   }
   if (known.name || !quote.name) return false;
   known.name = std::move(quote.name);
-  return awaits_names_;
+  return awaits_names_ || heeds_names_;
 }
 
 void Market::forget_questions() {
   wanted_.clear();
   wished_.clear();
   awaits_names_ = false;
+  heeds_names_ = false;
 }
 
 }  // namespace kestrel::valuation

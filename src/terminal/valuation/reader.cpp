@@ -25,6 +25,7 @@ struct Verdict {
   Effect effect = Effect::kCount;
   std::string currency;
   Amount factor = Amount(Decimal{1, 0});
+  Amount unit = Amount(Decimal{1, 0});
   bool is_minus = false;
   bool has_factor = false;
   bool has_two_factors = false;    ///< They may be one multiplier that was given twice.
@@ -48,9 +49,8 @@ struct Verdict {
 
   /// A unit, as in 5k, is part of the quantity.
   void apply_unit(const Rule& rule) {
-    const bool had_factor = has_factor;
-    apply(rule);
-    has_factor = had_factor;
+    if (rule.effect != Effect::kTimes) return apply(rule);
+    unit *= Amount::parse(rule.argument).value_or(Amount());
   }
 
   /// An account that is left out takes its cash with it. A blank or a kind of figure names no account.
@@ -244,13 +244,16 @@ class Reader {
   /// Whether a row of a table that is skipped belongs to it, and is no holding that was added below.
   [[nodiscard]] bool fits_skipped_table() const {
     const std::size_t width = row().cells.size();
+    const std::size_t columns = table_->columns.size();
     const auto would_hold = [&](const Table& other) {
-      return width <= other.columns.size() && other.columns.size() < table_->columns.size() &&
+      return 2 * width <= other.columns.size() + columns && other.columns.size() < columns &&
              !is_blank(row().cell(other.find(Role::kSymbol))) &&
              quantity_in(row(), other, reading_.decimal_mark);
     };
-    return width <= table_->columns.size() && has_number(row()) &&
-           std::ranges::none_of(layout_.tables, would_hold);
+    // A label and its amount may stand in any two columns.
+    const std::size_t filled = width - std::ranges::count(row().cells, "");
+    return width <= columns && 2 * width > columns && (filled > 2 || filled == columns) &&
+           has_number(row()) && std::ranges::none_of(layout_.tables, would_hold);
   }
 
   /// Gives what the layout does not list.
@@ -370,6 +373,12 @@ class Reader {
     return nullptr;
   }
 
+  /// An alias that was confirmed under one name says nothing of another security with that symbol.
+  [[nodiscard]] bool has_other_name(const Holding& holding) const {
+    const std::set<std::string>& names = layout_.names_of(holding.symbol);
+    return !holding.name.empty() && !names.empty() && !names.contains(folded(holding.name));
+  }
+
   void add_holding(RowReading& use, Verdict verdict) {
     use.holding = reading_.holdings.size();
     Holding& holding = reading_.holdings.emplace_back(Holding{.line = row().line,
@@ -379,7 +388,9 @@ class Reader {
       holding.symbol = *std::ranges::find_if_not(row().cells, &std::string::empty);
     if (is_blank(holding.name)) holding.name.clear();
     const std::string* alias = alias_of(holding);
-    use.is_aliased = alias != nullptr;
+    const auto saved = layout_.aliases.find(holding.symbol);
+    use.has_saved_alias = saved != layout_.aliases.end() && alias == &saved->second;
+    use.is_aliased = alias != nullptr && !(use.has_saved_alias && has_other_name(holding));
     if (use.effect == Effect::kOwed) use.effect = Effect::kCash;
     if (alias != nullptr && alias->starts_with("cash:")) {
       use.effect = Effect::kCash;
@@ -389,11 +400,15 @@ class Reader {
         use.effect == Effect::kCash ? cash_amount(use, holding) : use.quantity;
     holding.has_quantity = quantity.has_value();
     holding.quantity = quantity.value_or(Amount());
+    holding.quantity *= verdict.unit;
     holding.quantity *= verdict.factor;
+    use.factor = verdict.factor.approximate();
     if (verdict.is_minus && holding.quantity.positive()) holding.quantity = -holding.quantity;
     if (use.effect == Effect::kCash) {
       name_cash(holding, verdict.currency);
       if (verdict.has_listed_factor) holding.doubt = kConflictOfChoices;
+      if (use.own_key().earlier > 0 && !use.has_own_rule && !layout_.repeats && holding.quantity.sign() != 0)
+        tell(News::Kind::kRepeat, "the same cash is on an earlier line");
     } else if (use.effect == Effect::kUnclear) {
       holding.doubt = use.identity ? "it is not known what this line is"
                       : quantity   ? "no symbol"
@@ -413,7 +428,7 @@ class Reader {
   std::optional<Amount> cash_amount(RowReading& use, Holding& holding) const {
     std::optional<Amount> amount = use.quantity;
     const std::optional<Figure> value = value_figure();
-    if (value && (!amount || (amount->sign() == 0 && table_->find(Role::kValue)))) amount = value->amount;
+    if (value && (!amount || amount->sign() == 0)) amount = value->amount;
     // A label and its amount do not follow the table's columns.
     const bool is_labelled =
         row().width == 2 && table_->columns.size() > 2 && !any_number_in(row().cells.front());
@@ -529,9 +544,15 @@ std::shared_ptr<const Reading> FileReader::read_rows(const Layout& layout) {
   const auto rules = [](const Layout& one) {
     return std::tie(one.tables, one.lines, one.rows, one.repeats, one.aliases);
   };
-  const auto mark = [](const Layout& one) { return std::tie(one.decimal_mark, one.separator); };
-  const bool is_same =
-      reading_ && rules(layout) == rules(layout_) && (reading_->shows_mark || mark(layout) == mark(layout_));
+  const auto mark = [](const Layout& one) {
+    return std::tie(one.decimal_mark, one.separator, one.mark_is_firm);
+  };
+  const auto has_same_names = [&](const auto& alias) {
+    return layout.names_of(alias.first) == layout_.names_of(alias.first);
+  };
+  const bool is_same = reading_ && rules(layout) == rules(layout_) &&
+                       (reading_->shows_mark || mark(layout) == mark(layout_)) &&
+                       std::ranges::all_of(layout.aliases, has_same_names);
   return is_same ? reading_ : read(layout);
 }
 

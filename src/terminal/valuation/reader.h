@@ -30,8 +30,10 @@ struct RowReading {
   std::optional<Amount> quantity;  ///< As it is written.
   std::optional<double> price;
   std::optional<double> value;
-  bool is_exempt = false;     ///< Its owner has seen this very row, and chosen.
-  bool is_aliased = false;    ///< So its name and its currency may differ from the feed's.
+  double factor = 1;             ///< That choices of `times` give.
+  bool has_saved_alias = false;  ///< The layout has one for its symbol, perhaps from another file.
+  bool is_exempt = false;        ///< Its owner has seen this very row, and chosen.
+  bool is_aliased = false;       ///< So its name and its currency may differ from the feed's.
   bool is_borne_out = false;  ///< Its price or value is near the feed's, which speaks for its identity alone.
   bool shows_multiplier = false;  ///< Its value was checked, and leaves no room for another multiplier.
   double worth = 0;               ///< At the market's first prices.
@@ -66,7 +68,9 @@ struct Reading {
   std::vector<RowReading> rows;  ///< One for each of the sheet's.
   std::vector<Holding> holdings;
   std::vector<News> news;  ///< With none, the layout fits the file.
-  std::string portfolio;   ///< The fingerprint of the file's symbols.
+  std::set<std::string>
+      mismatches;         ///< How rows differ from the feed, as a layout keeps that among the known.
+  std::string portfolio;  ///< The fingerprint of the file's symbols.
   std::map<std::size_t, double>
       per_dollar;  ///< By table, where nothing names the currency of its converted values.
   char decimal_mark = '.';

@@ -100,15 +100,20 @@ DecimalMark decimal_mark_in(const Sheet& sheet, const Layout& layout, const std:
     }
   }
   if ((points > 0) != (commas > 0)) return {points > 0 ? '.' : ',', true};
-  const bool belies_layout = layout.decimal_mark == '.' && likely_has_comma && !may_have_point && points == 0;
-  if (layout.decimal_mark != 0 && layout.separator == sheet.separator && !belies_layout)
-    return {layout.decimal_mark};
+  const bool has_only_points = may_have_point && !may_have_comma;
+  const bool has_only_commas = likely_has_comma && !may_have_point && points == 0;
+  if (layout.decimal_mark != 0 && layout.separator == sheet.separator) {
+    if (layout.mark_is_firm || !(layout.decimal_mark == '.' ? has_only_commas : has_only_points))
+      return {layout.decimal_mark};
+    return {has_only_points ? '.' : ',', false, unclear ? unclear : plain};
+  }
   // Money seldom has three decimals.
   if (has_point_in_money && !may_have_point) return {',', false, unclear ? unclear : plain};
   // Where commas part the cells, unread figures with a point explain a bare one.
   if (!unclear && plain && (may_have_comma || !may_have_point))
     return {likely_has_comma ? ',' : '.', false, plain};
-  return {commas > points || (commas == points && sheet.separator == ';') ? ',' : '.', false, unclear};
+  return {commas > points || (commas == points && sheet.separator == ';' && !has_only_points) ? ',' : '.',
+          false, unclear};
 }
 
 std::optional<Amount> quantity_in(const Row& row, const Table& table, char decimal_mark) {
