@@ -11,6 +11,7 @@
 #include "base/record/drop_mark.h"
 #include "base/record/text.h"
 #include "tools/drafting/column_habits.h"
+#include "tools/drafting/draft_valuation.h"
 #include "tools/drafting/key_shape.h"
 #include "tools/importer/exports.h"
 #include "tools/importer/row_lots.h"
@@ -281,8 +282,9 @@ class SourceDrafter {
       SourceColumn& column = source.columns[at];
       const bool is_nameless =
           !source.has_header || std::ranges::count(source.columns, column.header, &SourceColumn::header) > 1;
-      const bool is_named =
-          habits[at].is_named_steady() && (is_nameless || habits[at].filled() >= kValuesThatShowAShare);
+      const bool is_ruled = habits[at].filled() > 0 && describes_instruments(schema_, column.field);
+      const bool is_named = (is_ruled || habits[at].is_named_steady()) &&
+                            (is_nameless || habits[at].filled() >= kValuesThatShowAShare);
       if (std::ranges::count(kept_columns_, at) == 0)
         column.steady = is_named || (is_nameless && habits[at].looks_steady());
       if (column.steady) steady.push_back(in_quotes(column.field));

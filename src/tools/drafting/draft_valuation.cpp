@@ -4,6 +4,7 @@
 #include <re2/re2.h>
 
 #include <algorithm>
+#include <cmath>
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -23,13 +24,13 @@ constexpr std::array kPrices = {
     "(px)?last(sale|trade|traded)?(price?|px)?|ltp|(current|market|latest)price|letzter(kurs)?",
     "price|px|kurs|preis|prix|cours|precio|prezzo|koers", "(px)?(close|closing|cls)(price?|px)?|schlusskurs",
     "(px)?(mark|mid|mean)(price?|px)?|nav", "(px)?(settle|settlement|sttlm)(price?|px)?"};
-/// Only for a file with none of the above.
-constexpr std::array kLesserPrices = {
-    "(px|best)?bid(price?|px)?|geld(kurs)?",
-    "adj(usted)?close|prev(ious)?close|(unit|share|clean)price|price[a-z]{3}"};
+/// Only for a file with none of the above. So is "price" before a currency's code.
+constexpr const char* kBids = "(px|best)?bid(price?|px)?|geld(kurs)?";
+constexpr std::string_view kLeastPrices = "adj(usted)?close|prev(ious)?close|(unit|share|clean)price";
 /// Not "Market Currency": funds list that beside prices in their own.
 constexpr std::array kCurrencies = {"(price|quote|trading)(currency|ccy|curr?)",
-                                    "currency(code)?|ccy|curr?|crncy|währung|devise"};
+                                    "currency(code)?|ccy|curr?|crncy|währung|devise",
+                                    "waehrung|valuta|moneda|moeda|divisa|ccycode|currencyiso|isocurrency"};
 constexpr std::array kMultipliers = {"(contract|price)?(multiplier|mult)|pointvalue",
                                      "contractsize|kontraktgröße"};
 constexpr std::array kNames = {"(security|instrument|company|long|full)?name|bezeichnung",
@@ -37,7 +38,13 @@ constexpr std::array kNames = {"(security|instrument|company|long|full)?name|bez
 constexpr std::array kSignsOfContracts = {"(strike|strk)(price?)?", "(newbrd)?lot(size|qty)",
                                           "(option)?expir(y|ation)(date)?"};
 constexpr std::string_view kCurrencyCodes = "USD|EUR|GBP|GBX|JPY|CHF|CAD|AUD|INR|CNY|HKD|KRW|SEK|NOK|DKK|SGD";
+/// These are not looked for at the end of a name, where some would end a word.
+constexpr std::string_view kRarerCodes =
+    "NZD|CNH|RMB|TWD|BRL|MXN|ZAR|ZAC|PLN|CZK|HUF|RON|TRY|RUB|ILS|ILA|AED|SAR|THB|IDR|MYR|PHP|VND|CLP|COP|ARS";
 constexpr std::size_t kMostCurrencies = 200;
+/// Two prices of one record are seldom further apart.
+constexpr double kMostApart = 10;
+constexpr std::ptrdiff_t kRowsThatTell = 3;
 
 /// What a column that a rule may name holds.
 struct RuleColumn {
@@ -47,24 +54,38 @@ struct RuleColumn {
   std::set<std::string> marks;                                 ///< Numbers that vendors write for no value.
   std::vector<std::int64_t> numbers;                           ///< All but the marks.
   std::set<std::string> texts;
+  std::ptrdiff_t agreement = 0;  ///< Rows in which it is near the first price, less those in which it is not.
   bool has_sign = false;
   bool has_twin = false;  ///< Another column is named as well for the same rule.
 
-  void add(const csv::TableRow& row, char decimal_mark) {
+  /// Gives the row's number, or 0 if it has none.
+  double add(const csv::TableRow& row, char decimal_mark) {
     const std::string_view cell = csv::trimmed(reader.filled(row));
     if (field->type == FieldType::kText && !cell.empty() && texts.size() < kMostCurrencies)
       texts.emplace(cell);
-    const std::optional<std::string> plain = importer::plain_amount(cell, decimal_mark);
-    if (!plain || is_textual(field->type)) return;
+    const std::optional<std::string> plain =
+        is_textual(field->type) ? std::nullopt : importer::plain_amount(cell, decimal_mark);
+    if (!plain) return 0;
     has_sign = has_sign || !importer::currency_sign(cell).empty();
     const std::int64_t number = std::get<std::int64_t>(parse_value(*field, *plain));
     if (csv::is_placeholder_number(*plain)) {
       marks.insert(*plain);
-    } else {
-      numbers.push_back(number);
-      range = {std::min(number, range ? range->first : number),
-               std::max(number, range ? range->second : number)};
+      return 0;
     }
+    numbers.push_back(number);
+    range = {std::min(number, range ? range->first : number),
+             std::max(number, range ? range->second : number)};
+    return static_cast<double>(number) / std::pow(10, field->scale);
+  }
+
+  [[nodiscard]] bool has_several_currencies() const {
+    static const RE2 kKnown(fmt::format("(?i){}|{}|[$€£¥]", kCurrencyCodes, kRarerCodes));
+    static const RE2 kCode("[A-Za-z]{3}|[$€£¥]");
+    const auto count = [&](const RE2& pattern) {
+      return std::ranges::count_if(texts,
+                                   [&](const std::string& text) { return RE2::FullMatch(text, pattern); });
+    };
+    return count(kCode) > 1 && 2 * count(kKnown) >= std::ssize(texts);
   }
 
   void describe(std::string_view role, Notes& notes) const {
@@ -101,6 +122,17 @@ RuleColumns named_like(const importer::Source& source, const Schema& schema,
     }
     if (fitting.size() > 1) fitting.front().has_twin = true;
     if (!fitting.empty()) found.push_back(fitting.front());
+  }
+  return found;
+}
+
+/// All but the key's.
+RuleColumns text_columns(const importer::Source& source, const Schema& schema) {
+  RuleColumns found;
+  for (std::size_t at = 0; at < source.columns.size(); ++at) {
+    const std::optional<FieldIndex> field = schema.find(source.columns[at].field);
+    if (field && *field != kKeyField && schema.fields[*field].type == FieldType::kText)
+      found.push_back({.field = &schema.fields[*field], .reader = {source, at}});
   }
   return found;
 }
@@ -158,8 +190,11 @@ std::string doubt_on_prices(const RuleColumns& prices, const PoundPrices& pounds
 
 RuleColumns price_columns(const importer::Source& source, const Schema& schema) {
   RuleColumns found = named_like(source, schema, kPrices, {FieldType::kInt, FieldType::kDecimal});
-  if (found.empty())
-    found = named_like(source, schema, kLesserPrices, {FieldType::kInt, FieldType::kDecimal});
+  if (found.empty()) {
+    const std::string least = fmt::format("{}|price(?i:{}|{})", kLeastPrices, kCurrencyCodes, kRarerCodes);
+    found =
+        named_like(source, schema, std::array{kBids, least.c_str()}, {FieldType::kInt, FieldType::kDecimal});
+  }
   // Only those that are quoted as the first is can stand in for it.
   RuleColumns prices;
   std::ranges::copy_if(found, std::back_inserter(prices), [&](const RuleColumn& it) {
@@ -172,14 +207,22 @@ RuleColumns price_columns(const importer::Source& source, const Schema& schema) 
 }
 
 PoundPrices study_columns(const importer::InputFile& file, const importer::Source& source,
-                          RuleColumns& prices, RuleColumns& currencies, RuleColumns& multipliers) {
-  const RuleColumn& price = prices.front();
+                          RuleColumns& prices, RuleColumns& currencies, RuleColumns& multipliers,
+                          RuleColumns& others) {
+  const char mark = source.decimal_mark.value_or('.');
+  RuleColumn& price = prices.front();
   const std::string named = currency_named_by(price.field->name);
   PoundPrices pounds(*price.field);
   for_each_full_row(file, source, [&](const csv::TableRow& row) {
     const std::size_t priced = price.numbers.size();
-    for (RuleColumns* columns : {&prices, &currencies, &multipliers}) {
-      for (RuleColumn& column : *columns) column.add(row, source.decimal_mark.value_or('.'));
+    const double first = price.add(row, mark);
+    for (RuleColumn& other : std::span(prices).subspan(1)) {
+      if (const double number = other.add(row, mark); number != 0 && first != 0)
+        other.agreement +=
+            std::abs(number / first) < kMostApart && std::abs(first / number) < kMostApart ? 1 : -1;
+    }
+    for (RuleColumns* columns : {&currencies, &multipliers, &others}) {
+      for (RuleColumn& column : *columns) column.add(row, mark);
     }
     if (price.numbers.size() == priced) return;
     pounds.add(
@@ -187,6 +230,14 @@ PoundPrices study_columns(const importer::InputFile& file, const importer::Sourc
         price.numbers.back());
   });
   return pounds;
+}
+
+/// A column that is mostly far from the price, such as a fund's whole NAV, cannot stand in for it.
+RuleColumns without_strays(const RuleColumns& prices) {
+  RuleColumns kept;
+  std::ranges::copy_if(prices, std::back_inserter(kept),
+                       [](const RuleColumn& it) { return it.agreement > -kRowsThatTell; });
+  return kept;
 }
 
 void propose_prices(RuleColumns& prices, nlohmann::ordered_json& rules, Notes& notes) {
@@ -238,7 +289,12 @@ DraftedRules draft_valuation(const importer::InputFile& file, const importer::So
       return propose_none("another column may be meant in place of " +
                           in_quotes(columns->front().field->name));
   }
-  const PoundPrices pounds = study_columns(file, source, prices, currencies, multipliers);
+  RuleColumns others = named.empty() && currencies.empty() ? text_columns(source, schema) : RuleColumns();
+  const PoundPrices pounds = study_columns(file, source, prices, currencies, multipliers, others);
+  if (const auto mixed = std::ranges::find_if(others, &RuleColumn::has_several_currencies);
+      mixed != others.end())
+    return propose_none(in_quotes(mixed->field->name) + " has several currencies, which may be the price's");
+  prices = without_strays(prices);
   nlohmann::ordered_json rules = {{"price", nlohmann::json::array()},
                                   {"no_value", nlohmann::ordered_json::array({"0"})}};
   const RuleColumn* currency = currencies.empty() ? nullptr : currencies.data();
@@ -274,6 +330,14 @@ DraftedRules draft_valuation(const importer::InputFile& file, const importer::So
   draft.json = rules.dump();
   notes.push_back("Proposed these rules for valuing portfolios, from the columns' names: " + draft.json);
   return draft;
+}
+
+bool describes_instruments(const Schema& schema, const std::string& field) {
+  const nlohmann::json rules = nlohmann::json::parse(schema.valuation, nullptr, false);
+  return rules.is_object() &&
+         std::ranges::any_of(std::array{"currency", "multiplier", "name"}, [&](const char* rule) {
+           return rules.contains(rule) && rules.at(rule) == field;
+         });
 }
 
 }  // namespace kestrel::drafting

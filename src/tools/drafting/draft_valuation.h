@@ -16,4 +16,7 @@ struct DraftedRules {
 DraftedRules draft_valuation(const importer::InputFile& file, const importer::Source& source,
                              const Schema& schema, Notes& notes);
 
+/// Whether the schema's rules take a currency, a multiplier or a name from this field.
+bool describes_instruments(const Schema& schema, const std::string& field);
+
 }  // namespace kestrel::drafting

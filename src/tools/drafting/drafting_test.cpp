@@ -403,6 +403,36 @@ TEST_F(Draft, TakesNoMarkForAPriceOrAMultiplier) {
   EXPECT_EQ(rules_for("symbol,close,multiplier\nAAA,5,50 USD\n"), "");
 }
 
+TEST_F(Draft, OverlooksNoColumnOfSeveralCurrencies) {
+  const auto under = [&](const std::string& header, const std::string& second = "JPY") {
+    return rules_for(fmt::format("Ticker,Price,{}\nAAA,70.5,USD\nBBB,55.2,{}\n", header, second));
+  };
+  for (const char* header : {"Valuta", "Moneda", "Ccy Code"})
+    EXPECT_THAT(under(header), HasSubstr(fmt::format(R"("currency":"{}")", header)));
+  for (const char* second : {"JPY", "ISK", "€"}) EXPECT_EQ(under("Listed in", second), "") << second;
+  EXPECT_THAT(notes, HasSubstr("'Listed in' has several currencies"));
+  EXPECT_NE(under("Listed in", "USD"), "");
+  EXPECT_NE(rules_for("Ticker,Price,Country\nAAA,70.5,USA\nBBB,55.2,JPN\n"), "");
+}
+
+TEST_F(Draft, TakesNoOtherFigureForAPrice) {
+  for (const char* header : {"Price Chg", "price_low"})
+    EXPECT_EQ(rules_for(fmt::format("Ticker,{}\nAAA,70.5\nBBB,55.2\n", header)), "") << header;
+  EXPECT_NE(rules_for("Ticker,Price ZAR\nAAA,70.5\nBBB,55.2\n"), "");
+  EXPECT_THAT(
+      rules_for(
+          "Ticker,Price,NAV\nAAA,70.5,9100200300\nBBB,,5200300400\nCCC,64.1,830020010\nDDD,58.3,74001002\n"),
+      HasSubstr(R"(["Price"])"));
+  EXPECT_THAT(rules_for("Ticker,Price,NAV\nAAA,70.5,70.4312\nBBB,,55.1\n"), HasSubstr(R"(["Price","NAV"])"));
+}
+
+TEST_F(Draft, TakesTheColumnsOfItsRulesForSteady) {
+  std::string text = "symbol,Bezeichnung,CRNCY,Point Value,last\n";
+  for (int row = 0; row < 20; ++row) text += fmt::format("K{0},Firma {0},EUR,10,{1}.5\n", row, 50 + row);
+  drafted(text);
+  EXPECT_THAT(steady(), ElementsAre("Bezeichnung", "CRNCY", "Point Value"));
+}
+
 TEST_F(Draft, ProposesOnlyACurrencyThatItCanName) {
   const auto beside = [&](const std::string& header, const std::string& currency = "CAD") {
     return rules_for(fmt::format("Ticker,\"{}\",Currency\nAAA,70.5,{}\nBBB,55.2,USD\n", header, currency));
