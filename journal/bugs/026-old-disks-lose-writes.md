@@ -11,4 +11,4 @@ than the best log, and `recover` then takes that checkpoint. Where no disk that 
 [nothing can keep it](../generation-lineages.md#what-survives).
 
 **The tests.** `test_old_logs_do_not_go_on_while_a_checkpoint_holds_later_writes`, and
-`test_one_current_disk_beside_two_old_ones_keeps_every_write_and_receipt` for what held already.
+`test_a_current_disk_beside_old_ones_keeps_every_write_and_receipt` for what held already. With two old disks of three, the feed [now waits](old-copies-lose-writes-unnoticed.md).

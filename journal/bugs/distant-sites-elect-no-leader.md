@@ -13,5 +13,6 @@ which a busy machine does not lengthen.
 **Cost.** Where any two servers are over 100 ms apart, their members notice the loss of a leader later.
 
 **Left.** A member keeps the timeout with which it started, so it does not allow for a distant server that was off or not yet added then.
+`test_a_server_allows_for_a_distant_one_that_was_off_when_it_started` is the expected failure. It reads the member's timeout, and holds no election.
 
 **Test.** `test_three_distant_sites_go_on_without_the_one_that_leads_the_log`.

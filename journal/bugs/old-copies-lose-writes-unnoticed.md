@@ -20,7 +20,7 @@ has any, and the status says why. Only a restore, a recovery or a restart of tha
 `voters.pml` gained `EMPTY_AND_OLD` first. A rule that counted only empty disks lost a write there, beside a silent server. The final rule passes three steps
 from five voters (806,000 states) and from three (499,000). A search of four steps was stopped unfinished.
 
-**Cost.** Five servers that start with two empty disks need `kestrel replace`. Two old disks of three need a recovery, even if the third is current.
+**Cost.** Five servers that start with two empty disks [need `kestrel replace`](five-wait-beside-empty-disks.md), as do four of them with one. Two old disks of three need a recovery, even if the third is current.
 
 **Left.** Of three servers, one may be off while a copy is taken of a second and the third is later emptied. That looks like a power cut which spoils one disk during a repair.
 The model loses a write there. A refusal was not built, since the feed must heal from one bad disk by itself, and the random crashes of the unit tests demand that.

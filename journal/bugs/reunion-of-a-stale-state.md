@@ -8,6 +8,11 @@
 
 **Fix.** A reunion counts as interrupted only while this server holds its permit, or a majority hold its history. If a survivor has no sound log and the log does not run, the command warns and asks what `survive` asks.
 
-**Left.** By reading, an unspent permit still passes for an interrupted reunion if the others began its log and then lost their disks.
+**An unspent permit.** It still passed for an interrupted reunion if the others had begun its log and then lost their disks. A model found that by reading, and a test then showed it:
+`reunite` went on from a rebuilt feed's first state, with no warning. The command now warns and asks if this server's permit or log was begun for both sites, and a majority have no sound log.
+The case of such a log is by reading, and has no test.
 
-**Tests.** `test_a_feed_that_was_once_restored_is_not_reunited_without_a_survival` and `test_a_reunion_beside_a_survivors_empty_disk_asks_who_may_publish`.
+**Cost.** A reunion that was interrupted after the survivor took its order looks the same, if the other disks are empty. Its second run then takes the options of `survive`.
+
+**Tests.** `test_a_feed_that_was_once_restored_is_not_reunited_without_a_survival`, `test_a_reunion_beside_a_survivors_empty_disk_asks_who_may_publish` and
+`test_a_reunion_from_a_permit_that_the_others_may_have_spent_is_not_taken_for_whole`.

@@ -16,8 +16,8 @@ from server_rig import Publisher, etcd_of, members
 from test_links import set_air
 
 HOSTS = [f"192.0.2.{number}" for number in (1, 2, 3)]
-# Well past the 5 s after which a member that cannot write is replaced.
-CUT_S = 12
+# Well past the 5 s after which a member that cannot write is replaced, and the 30 s of a silent voter.
+CUT_S = 40
 
 
 def ip(commands, *wrapper):

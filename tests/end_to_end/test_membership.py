@@ -10,6 +10,8 @@ import redis
 
 from harness import kestrel, wait_until
 from server_rig import edit_settings, members
+from test_known_faults import known_fault
+from test_old_disks import copy, log_of
 
 
 def wait_for_words(server, words):
@@ -171,15 +173,34 @@ def test_three_of_five_that_restart_first_go_on_when_the_lost_two_are_replaced(m
     check_goes_on(kept, lineage, 16, new_lineage=True)
 
 
-def test_five_with_two_empty_voters_start_on_the_operators_word(make_feed):
+def restart_five_with_two_empty_voters(make_feed):
     feed = make_feed(servers=5)
-    first, _, _, *lost = feed.servers
-    publish(first, 16)
-    lineage = first.status()["lineage"]
+    publish(feed.servers[0], 16)
+    lineage = feed.servers[0].status()["lineage"]
     feed.kill()
-    for server in lost:
+    for server in feed.servers[3:]:
         shutil.rmtree(server.data)
     restart(feed.servers)
+    return feed, lineage
+
+
+def waits_for_fear_of_a_copy(server):
+    """Whether it does, or else goes on."""
+    wait_until(lambda: "is an old copy" in log_of(server) or server.status().get("ready"), "its verdict")
+    return not server.status()["ready"]
+
+
+@known_fault("the disks look the same if a third is an old copy, which would hide a write")
+def test_five_start_with_two_empty_disks(make_feed):
+    feed, lineage = restart_five_with_two_empty_voters(make_feed)
+    if waits_for_fear_of_a_copy(feed.servers[0]):
+        pytest.fail("they wait for an operator")
+    check_goes_on(feed.servers, lineage, 16, new_lineage=True)
+
+
+def test_five_with_two_empty_voters_start_on_the_operators_word(make_feed):
+    feed, lineage = restart_five_with_two_empty_voters(make_feed)
+    first, _, _, *lost = feed.servers
     wait_for_words(first, "stop s4 and s5 and run `kestrel replace s4 s5 --confirm-off`")
     for server in lost:
         server.kill()
@@ -193,6 +214,42 @@ def test_five_start_with_two_empty_disks_that_no_longer_voted(make_feed):
     publish(kept[0], 16)
     feed.kill()
     check_goes_on(feed.start().servers, lineage, 16, new_lineage=True)
+
+
+def stop_five_of_which_one_is_long_off(make_feed):
+    feed = make_feed(servers=5)
+    first = feed.servers[0]
+    feed.servers[4].kill()
+    wait_until(lambda: members(first)["members"][4]["seat"] == "none", "its removal")
+    for volume in (15, 16):  # The second tells every disk that the removal is committed.
+        publish(first, volume)
+    lineage = first.status()["lineage"]
+    feed.kill()
+    return feed.servers, lineage
+
+
+def test_four_of_five_with_an_empty_disk_go_on_by_the_command_that_they_name(make_feed):
+    (*voters, _), lineage = stop_five_of_which_one_is_long_off(make_feed)
+    shutil.rmtree(voters[3].data)
+    restart(voters)
+    wait_for_words(voters[0], "`kestrel replace s5 --confirm-off`")
+    kestrel("replace", "--config", voters[0].config, "s5", "--confirm-off")
+    check_goes_on(voters, lineage, 16, new_lineage=True)
+
+
+def test_an_empty_disk_a_copy_and_a_silent_server_of_five_hide_no_write(make_feed, tmp_path):
+    (*away, copied, emptied, silent), lineage = stop_five_of_which_one_is_long_off(make_feed)
+    copy(copied.data, tmp_path / "copy")
+    restart(holders := [copied, emptied, silent])
+    wait_for_words(copied, "waiting for s1, s2 to answer")
+    kestrel("replace", "--config", copied.config, "s1", "s2", "--confirm-off")
+    check_goes_on(holders, lineage, 16, new_lineage=True)
+    for server in holders:
+        server.kill()
+    copy(tmp_path / "copy", copied.data)
+    shutil.rmtree(emptied.data)
+    restart([*away, copied, emptied])
+    assert waits_for_fear_of_a_copy(copied), copied.redis().hget("K0001", "volume")
 
 
 def test_a_double_loss_needs_confirmation_and_starts_a_new_lineage(make_feed):

@@ -389,12 +389,17 @@ def test_a_removed_servers_certificate_does_not_open_the_logs_port(make_feed, tm
         assert lists_members(server, feed.servers[0]) and not lists_members(server, removed)
 
 
-def test_a_removed_server_is_told_apart_from_another_on_its_host(make_feed, tmp_path):
-    feed = make_feed("--tls", servers=5)
-    removed = feed.servers[0]
+@pytest.mark.parametrize("noted_by", ["create", "its server"])
+def test_a_removed_server_is_told_apart_from_another_on_its_host(make_feed, tmp_path, noted_by):
+    feed = make_feed("--tls", servers=5, start=False)
+    if noted_by == "its server":
+        for server in feed.servers:
+            (server.data / "certificates").unlink()
+    removed = feed.start().servers[0]
     wait_until((removed.data / "certificates").exists, "its certificate to be noted")
     kestrel("server", "remove", removed.name, "--config", removed.config)
-    assert "no longer" in kestrel("backup", "--config", removed.config, tmp_path / "b", check=False).stderr
+    refused = kestrel("backup", "--config", removed.config, tmp_path / "b", check=False)
+    assert "that of a server which the feed no longer has" in refused.stderr
     seen = kestrel("members", "--config", removed.config, check=False).stdout
     assert "no longer takes" in seen and "voting" not in seen
 
@@ -411,6 +416,18 @@ def test_a_feed_is_not_healthy_without_a_server_that_its_restore_overlooked(make
     wait_until(lambda: "later list" in str(first.status().get("problems")), "the problem")
     kestrel("restore", "--config", added.config, tmp_path / "backup", "--root", feed.folder / "root.key")
     feed.wait_until_healthy()
+
+
+@pytest.mark.parametrize("encrypted", [False, True])
+def test_a_restore_of_a_running_feed_needs_nobody_to_vouch(make_feed, tmp_path, encrypted):
+    feed = make_feed(*["--encrypted"] * encrypted, servers=3)
+    first, listed_seats = feed.servers[0], write_list(tmp_path, {1: "*"})
+    if encrypted:
+        seats(feed, "apply", listed_seats)
+    kestrel("backup", "--config", first.config, tmp_path / "backup")
+    feed.redis().hset("K0001", "bid", "2.00")
+    kestrel("restore", "--config", first.config, tmp_path / "backup", *["--seats", listed_seats] * encrypted)
+    assert feed.start().redis().hget("K0001", "bid") == "1.00"
 
 
 @pytest.mark.parametrize("survivor_dies", [False, True])

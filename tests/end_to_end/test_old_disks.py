@@ -9,8 +9,9 @@ import redis
 
 from harness import kestrel, wait_until
 from publisher_rig import TWO_PUBLISHERS, admits, publisher
-from server_rig import Publisher, answered, checkpoint_every_second, members
+from server_rig import Publisher, answered, checkpoint_every_second, members, send_batch
 from terminal_daemon import Daemon
+from test_known_faults import known_fault
 
 
 def copy(source, target):
@@ -194,12 +195,11 @@ def test_a_disk_of_another_start_from_the_same_copies_does_not_join(make_feed, t
     assert feed.start().redis().hget("K0001", "bid") == "2.00"
 
 
-def test_one_current_disk_beside_two_old_ones_waits_for_a_recovery_that_keeps_every_write(
-    make_feed, tmp_path
-):
+def put_back_copies_from_before_some_writes(make_feed, tmp_path, copies):
+    """Gives the stopped feed, whose last server has a current disk, and the writer."""
     feed = make_feed(servers=3, start=False)
     checkpoint_every_second(feed)
-    *old, current = feed.start().servers
+    old, current = feed.start().servers[:copies], feed.servers[-1]
     feed.kill()
     for server in old:
         copy(server.data, tmp_path / server.name)
@@ -213,10 +213,37 @@ def test_one_current_disk_beside_two_old_ones_waits_for_a_recovery_that_keeps_ev
     feed.kill()
     for server in old:
         copy(tmp_path / server.name, server.data)
+    return feed, writer
+
+
+TWO_OLD_OF_THREE = known_fault("the two may have held a later write, so the feed waits")
+
+
+@pytest.mark.parametrize("copies", [1, pytest.param(2, marks=TWO_OLD_OF_THREE)])
+def test_a_current_disk_beside_old_ones_keeps_every_write_and_receipt(make_feed, tmp_path, copies):
+    feed, writer = put_back_copies_from_before_some_writes(make_feed, tmp_path, copies)
+    for server in feed.servers:
+        server.start()
+    wait_until(lambda: "hold old copies" in log_of(feed.servers[-1]) or feed.healthy(), "its verdict")
+    if "hold old copies" in log_of(feed.servers[-1]):
+        pytest.fail("they wait for an operator")
+    for server in feed.servers:
+        writer.check(server)
+
+
+def test_one_current_disk_beside_two_old_ones_waits_for_a_recovery_that_keeps_every_write(
+    make_feed, tmp_path
+):
+    feed, writer = put_back_copies_from_before_some_writes(make_feed, tmp_path, 2)
+    current = feed.servers[-1]
     start_and_await(feed, f"run `kestrel recover` on {current.name}")
     current.kill()
     recover(feed, current)
     for server in feed.start().servers:
+        # A recovery ends every run, so a batch that is sent again is refused, and does not apply twice.
+        for sequence in (1, len(writer.replies)):
+            with pytest.raises(redis.ResponseError, match="^NORUN "):
+                send_batch(server.redis(), writer.run_id, sequence, writer.key(1), -1)
         for sequence in range(1, len(writer.replies) + 1):
             assert server.redis().hget(writer.key(sequence), "volume") == str(sequence)
 

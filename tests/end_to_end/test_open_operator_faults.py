@@ -214,12 +214,22 @@ def test_a_rebuild_with_the_first_servers_lets_no_removed_one_back_in(make_feed,
     command(server, "server", "add", "s4", "--host", "127.0.0.4", "--out", tmp_path / "s4")
     command(server, "server", "remove", "s4")
     backup = ["backup", tmp_path / "backup", "--config", tmp_path / "s4/server.toml"]
-    assert "no longer" in kestrel(*backup, check=False).stderr
+    assert "that of a server which the feed no longer has" in kestrel(*backup, check=False).stderr
     first.kill()
     (tmp_path / "feed.toml").write_text(server.config.read_text().partition("same on every server.")[2])
     make_feed("--root", first.folder / "root.key", "--config", tmp_path / "feed.toml")
     if kestrel(*backup, check=False).returncode == 0:
         pytest.fail("the removed server's bundle has taken a backup")
+
+
+def test_a_new_certificate_for_a_removed_servers_host_takes_no_backup(make_feed, tmp_path):
+    feed = make_feed("--tls", "--hosts", "127.0.0.1,127.0.0.2,127.0.0.3", servers=3)
+    command(feed.servers[0], "server", "add", "s4", "--host", "127.0.0.4", "--out", tmp_path / "s4")
+    command(feed.servers[0], "server", "remove", "s4")
+    shutil.rmtree(tmp_path / "s4/tls")
+    kestrel("certify", "127.0.0.4", "--authority", feed.folder, "--out", tmp_path / "s4/tls")
+    refused = kestrel("backup", tmp_path / "backup", "--config", tmp_path / "s4/server.toml", check=False)
+    assert "for a host that is no longer among the feed's servers" in refused.stderr
 
 
 def test_a_repeated_restore_leaves_a_way_back_on_every_server(make_feed, tmp_path):

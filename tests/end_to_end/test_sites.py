@@ -176,8 +176,10 @@ def test_a_server_that_only_the_leader_cannot_hear_keeps_its_vote(make_sites):
     leader = etcd_leader(sites.feed)
     unheard, witness = (server for server in sites.servers if server is not leader)
     sites.order("block", [leader.host, unheard.host], [leader.host, unheard.host])
-    time.sleep(7)
-    assert seats(witness) == ["voter"] * 3
+    for seconds in (7, 29):  # One of three that nobody hears would lose its vote after 30 s.
+        time.sleep(seconds)
+        assert seats(witness) == ["voter"] * 3
+    assert not any("no longer votes" in server.log.read_text() for server in sites.servers)
     wait_until(lambda: all(each["writes"] for each in members(witness)["members"]), "a leader for all")
 
 

@@ -8,7 +8,9 @@ import redis
 
 from harness import kestrel, wait_until
 from publisher_rig import TWO_PUBLISHERS, credential
+from rig import programs
 from server_rig import Publisher, edit_settings, members
+from test_old_disks import copy
 
 
 @pytest.fixture
@@ -154,6 +156,25 @@ def test_a_feed_that_was_once_restored_is_not_reunited_without_a_survival(two_si
     start(feed.servers)
     wait_until(lambda: "lost their logs" in str(members(stale)), "the double loss")
     assert "where `kestrel survive` was run" in kestrel("reunite", stale.config, check=False).stderr
+
+
+def test_a_reunion_from_a_permit_that_the_others_may_have_spent_is_not_taken_for_whole(make_feed, tmp_path):
+    root = make_feed(start=False).folder / "root.key"
+    feed = make_feed("--sites", "A,A,B", "--root", root, servers=3, start=False)
+    *lost, stale = feed.servers
+    copy(stale.data, tmp_path / "permit")
+    feed.start().redis().hset("K0001", "bid", "2.00")
+    feed.kill()
+    copy(tmp_path / "permit", stale.data)
+    for server in lost:
+        shutil.rmtree(server.data)
+    start(feed.servers)
+    wait_until(lambda: "lost their logs" in str(members(stale)), "the double loss")
+    refused = programs.kestrel("reunite", stale.config, check=False)
+    assert refused.returncode == 1 and "--clear-air" in refused.stderr
+    assert "s1 has no sound log, so later updates may be lost" in refused.stdout
+    kestrel("reunite", stale.config)
+    feed.wait_until_healthy()
 
 
 def test_a_reunion_beside_a_survivors_empty_disk_asks_who_may_publish(two_sites):

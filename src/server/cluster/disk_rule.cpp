@@ -127,17 +127,41 @@ bool may_have_held_more(ServerSet lost, const Voters& voters, std::size_t server
   return lost.count() + voters.unlisted > 1 && (2 * lost.count() >= servers || were_a_quorum(lost, voters));
 }
 
+Generation last_promised(const MemberStatuses& statuses) {
+  Generation last = 0;
+  for (const Heard& each : statuses) last = std::max(last, each ? each->promise.generation : 0);
+  return last;
+}
+
+/// A generation after the best log's may have begun, unless a server without a log has promised the last one.
+/// That server has then been empty ever since a seed was allowed.
+bool may_have_later_generation(const MemberStatuses& statuses, const LogPosition& best) {
+  const Generation last = last_promised(statuses);
+  return last > best.generation && std::ranges::none_of(statuses, [&](const Heard& each) {
+           return each && !each->position && !each->damaged && each->promise.generation == last;
+         });
+}
+
+/// The log has only ever run on three servers, and the settings have been given more.
+bool has_just_grown(const MemberStatus& best) {
+  return best.traces.seeded_for == config::kFewestServers &&
+         std::max(best.list.revision, best.logged_list.revision) == 0;
+}
+
 /// With two of five lost or silent, a write may be left on one disk. These are the disks that would hide such
-/// a write if they were old copies. An operator who excuses a server has vouched that none is.
-ServerSet unproven_disks(const MemberStatuses& statuses, ServerSet lost, const Voters& voters) {
+/// a write if they were old copies. Unless the other two are a quorum, those may have been outvoted, or
+/// confirmed off. An operator who excuses a server has vouched that no disk is old.
+ServerSet unproven_disks(const MemberStatuses& statuses, ServerSet lost, const MemberStatus& best) {
   const ServerSet missing = lost | those(statuses, is_silent);
+  const bool may_be_outrun = may_have_later_generation(statuses, *best.position);
   if (statuses.size() == config::kFewestServers || lost.none() || missing.count() < 2 ||
-      those(statuses, is_excused).any())
+      those(statuses, is_excused).any() || (has_just_grown(best) && !may_be_outrun))
     return {};
   return ~missing & those(statuses, [&](const Heard& each) {
     const ServerSet rest = (~lost).reset(&each - statuses.data());
     const auto is_quorum_of = [&](ServerSet all) { return (rest & all).count() >= majority_of(all.count()); };
-    return each && !each->unbroken && !(is_quorum_of(voters.latest) && is_quorum_of(voters.earlier));
+    return each && !each->unbroken &&
+           (may_be_outrun || !is_quorum_of(best.voters.latest) || !is_quorum_of(best.voters.earlier));
   });
 }
 
@@ -260,12 +284,6 @@ bool may_spare_the_silent(const MemberStatuses& statuses, std::size_t self) {
     return each && (all_answer(each->voters, statuses) || all_but_one_of_many_answer(each->voters, statuses));
   };
   return statuses[self]->voters.latest.any() ? allows(statuses[self]) : those(statuses, allows).any();
-}
-
-Generation last_promised(const MemberStatuses& statuses) {
-  Generation last = 0;
-  for (const Heard& each : statuses) last = std::max(last, each ? each->promise.generation : 0);
-  return last;
 }
 
 /// One of two voters may have been confirmed off while the other went on with the third server, and the
@@ -423,6 +441,17 @@ Decision DiskRule::decide_joining(const MemberStatuses& statuses, Instant now) {
   return {Action::kJoin, "joining through " + names_[sponsor], sponsor};
 }
 
+/// A server that is confirmed off counts as a lost log, and no seed does without three.
+std::string DiskRule::remedy_for_unproven(ServerSet lost, ServerSet silent) const {
+  if (silent.none()) {
+    return fmt::format("If none is, stop {} and run `kestrel replace {} --confirm-off`",
+                       names_of(lost, " and "), names_of(lost, " "));
+  }
+  if (silent.count() > 1) return "Start " + names_of(silent, " and ");
+  return fmt::format("If none is, start {0}, or leave it off and run `kestrel replace {0} --confirm-off`",
+                     names_of(silent));
+}
+
 std::optional<Decision> DiskRule::wait_for_missing_logs(const MemberStatuses& statuses,
                                                         std::size_t best) const {
   if (needs_unlisted_voters(*statuses[best])) {
@@ -450,19 +479,15 @@ std::optional<Decision> DiskRule::wait_for_missing_logs(const MemberStatuses& st
                     "`kestrel recover` on {}",
                     names_of(lost, " and "), old.any() ? " or hold old copies" : "", names_[best])};
   }
-  if (const ServerSet unproven = unproven_disks(statuses, lost, statuses[best]->voters);
+  if (const ServerSet unproven = unproven_disks(statuses, lost, *statuses[best]);
       unproven.any() && position.generation > 0 && (lost & ~old).any()) {
-    const ServerSet silent = those(statuses, is_silent);
-    const std::string remedy =
-        silent.any() ? "Start " + names_of(silent, " and ")
-                     : fmt::format("If none is, stop {} and run `kestrel replace {} --confirm-off`",
-                                   names_of(lost, " and "), names_of(lost, " "));
     return Decision{
         Action::kWait,
         fmt::format(
             "without the log of {}, acknowledged updates may be gone if the disk of {} is an old copy. "
             "{}. Otherwise run `kestrel recover` on {}",
-            names_of(lost, " or "), names_of(unproven, " or "), remedy, names_[best])};
+            names_of(lost, " or "), names_of(unproven, " or "),
+            remedy_for_unproven(lost, those(statuses, is_silent)), names_[best])};
   }
   return std::nullopt;
 }

@@ -99,6 +99,14 @@ TEST(DiskRule, AServerWithASlowLinkJoinsLast) {
       kJoin);
 }
 
+TEST(DiskRule, ALogThatAnotherServerHoldsTooIsNotCopiedThroughASlowLink) {
+  MemberStatus slow = among(0b111);
+  slow.slow_link = true;
+  const Decision decision = at_once({slow, among(0b111), among(0b111)}, 1);
+  ASSERT_EQ(decision.action, kSeed);
+  expect_failure("through the slow link", [&] { EXPECT_NE(decision.sponsor, 0) << "through the slow link"; });
+}
+
 MemberStatus with_three_lineages(MemberStatus status) {
   status.history = {{20, 100, 2}, {40, 200, 4}, {50, UINT64_MAX, 5}};
   return status;
@@ -171,6 +179,61 @@ TEST(DiskRule, ThreeOfFiveWaitIfAnOldCopyAmongThemCouldHideAWrite) {
   const MemberStatus voter = among(0b00111);
   EXPECT_EQ(at_once({voter, voter, voter, emptied(), emptied()}).action, kSeed);
   EXPECT_THAT(at_once({voter, voter, emptied(), kSilent, kSilent}).reason, HasSubstr("Start d and e"));
+}
+
+// The others may have confirmed a and b off, and gone on with the silent server.
+TEST(DiskRule, FourVotersOfFiveWithAnEmptyDiskAreToldHowToGoOnWithoutTheFifth) {
+  const MemberStatus voter = among(0b01111);
+  EXPECT_THAT(at_once({voter, voter, voter, emptied(), kSilent}).reason,
+              HasSubstr("start e, or leave it off and run `kestrel replace e --confirm-off`"));
+  const MemberStatus excused{.phase = Phase::kSurveyed, .excused = true};
+  EXPECT_EQ(at_once({voter, voter, voter, emptied(), excused}).action, kSeed);
+}
+
+TEST(DiskRule, FourVotersOfFiveGoOnUnaskedWithAnEmptyDisk) {
+  const MemberStatus voter = among(0b01111);
+  expect_failure("is an old copy", [&] {
+    const Decision decision = at_once({voter, voter, voter, emptied(), kSilent});
+    EXPECT_EQ(decision.action, kSeed) << decision.reason;
+  });
+}
+
+TEST(DiskRule, FiveGoOnUnaskedWithTwoEmptyDisksThatWereNoQuorum) {
+  for (const ServerSet voters : {0b11111, 0b11011, 0b01011, 0b01001, 0b00001}) {
+    const MemberStatus kept = among(voters);
+    expect_failure("is an old copy", [&] {
+      const Decision decision = at_once({kept, kept, kept, emptied(), emptied()});
+      EXPECT_EQ(decision.action, kSeed) << decision.reason;
+    });
+  }
+}
+
+// The two that are empty may have voted in that generation, with a server whose disk has been put back.
+TEST(DiskRule, ThreeVotersOfFiveWaitBesideTwoEmptyDisksIfALaterGenerationWasPromised) {
+  const MemberStatus voter = among(0b00111);
+  MemberStatus promised = voter;
+  promised.promise.generation = 2;
+  EXPECT_THAT(at_once({voter, promised, promised, emptied(), emptied()}).reason, HasSubstr("is an old copy"));
+  MemberStatus empty_since = emptied();
+  empty_since.promise = promised.promise;
+  EXPECT_EQ(at_once({promised, promised, promised, empty_since, emptied()}).action, kSeed) << "a seed failed";
+  empty_since.damaged = true;
+  EXPECT_EQ(at_once({voter, promised, promised, empty_since, emptied()}).action, kWait);
+}
+
+TEST(DiskRule, TwoServersThatTheSettingsHaveJustGainedHideNoWrite) {
+  for (MemberStatus first : {among(0b111), among(0b111, 0b100), among(0b110)}) {
+    const auto decide = [&] { return at_once({first, first, first, emptied(), emptied()}).action; };
+    first.traces.seeded_for = 3;
+    EXPECT_EQ(decide(), kSeed);
+    first.promise.generation = 2;
+    EXPECT_EQ(decide(), kWait) << "they may have voted since";
+  }
+  MemberStatus grown = among(0b11111);
+  grown.traces.seeded_for = 3;
+  grown.logged_list.revision = grown.list.revision = 2;
+  grown.list.servers.resize(5);
+  EXPECT_EQ(at_once({grown, grown, grown, emptied(), emptied()}).action, kWait) << "they were added live";
 }
 
 TEST(DiskRule, APermitIsNotLentByADiskThatCouldNotNoteIt) {

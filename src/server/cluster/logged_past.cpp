@@ -6,6 +6,7 @@ namespace kestrel::cluster {
 namespace {
 
 constexpr std::string_view kHistoryKey = "history";
+constexpr std::string_view kSeededForKey = "seeded-for";
 /// Every status carries them.
 constexpr std::size_t kMostNotedLineages = 200;
 
@@ -32,6 +33,17 @@ void end_lineage(const etcd_log::LogHead& head, etcd_log::KeyValues& pairs) {
   etcd_log::EtcdTransaction note;
   etcd_log::put_checked(note, kHistoryKey, etcd_log::spell_ancestors(history));
   etcd_log::replay(note.request(), pairs);
+}
+
+void note_seeded_for(std::size_t servers, etcd_log::KeyValues& pairs) {
+  etcd_log::EtcdTransaction note;
+  etcd_log::put_checked(note, kSeededForKey, etcd_log::spell_number(servers));
+  etcd_log::replay(note.request(), pairs);
+}
+
+std::uint32_t seeded_for_in(const etcd_log::KeyValues& pairs) {
+  const std::optional<std::string> servers = etcd_log::find_checked(pairs, kSeededForKey);
+  return servers ? static_cast<std::uint32_t>(std::strtoul(servers->c_str(), nullptr, 10)) : 0;
 }
 
 bool commit_held(etcd_log::EtcdClient& member, const std::string& server, Version version, Duration timeout) {

@@ -13,6 +13,11 @@ std::vector<Ancestor> read_history(etcd_log::EtcdClient& member, const etcd_log:
 /// Notes that the head's lineage ends there. Call before the log branches.
 void end_lineage(const etcd_log::LogHead& head, etcd_log::KeyValues& pairs);
 
+/// Notes how many servers are listed as the generation begins.
+void note_seeded_for(std::size_t servers, etcd_log::KeyValues& pairs);
+/// Zero if the log has no such note.
+std::uint32_t seeded_for_in(const etcd_log::KeyValues& pairs);
+
 /// Notes that the server's disk has that version. Says whether the note has committed.
 bool commit_held(etcd_log::EtcdClient& member, const std::string& server, Version version, Duration timeout);
 /// By each server's place in the list.

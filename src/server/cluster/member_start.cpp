@@ -180,6 +180,7 @@ void MemberStarter::copy_log(RunningMember& member, StoredLog log, Generation ge
   etcd_log::KeyValues& pairs = log.pairs;
   etcd_log::write_state(log.state, pairs);
   carry_servers(settings_.list(), pairs);
+  note_seeded_for(settings_.members.size(), pairs);
   while (!pairs.empty()) {
     etcd_log::EtcdTransaction batch;
     for (auto& [key, value] : take_batch(pairs)) batch.put(key, std::move(value));

@@ -60,6 +60,7 @@ struct Traces {
   ServerSet permitted;        ///< Those that were given the permit which it has yet to spend.
   Landmark served;            ///< The last in a log that has opened here.
   std::array<Version, config::kMostServers> held{};  ///< By each server's disk, as its best log has noted.
+  std::uint32_t seeded_for = 0;  ///< How many servers were listed when that log's generation began.
 };
 
 enum class Phase : std::uint8_t {

@@ -277,6 +277,7 @@ class Supervisor::Parts {
     }));
     if (!best) return status_.surveyed({}, {}, traces, origin);
     traces.held = held_in(best->pairs, settings_.list());
+    traces.seeded_for = seeded_for_in(best->pairs);
     status_.note_history(history_in(best->pairs, best->state.head));
     status_.surveyed(best->position, voters_of(best->members, settings_), traces, origin,
                      servers_in(best->pairs));

@@ -37,6 +37,7 @@ void read_past(const supervision::MemberStatus& message, MemberStatus& status) {
   status.traces.served = read_landmark(message.served());
   std::copy_n(message.held().begin(), std::min<std::size_t>(message.held_size(), status.traces.held.size()),
               status.traces.held.begin());
+  status.traces.seeded_for = message.seeded_for();
   status.aired = read_landmark(message.aired());
   status.served_name = message.served_name();
   for (const auto& each : message.history())
@@ -46,6 +47,7 @@ void read_past(const supervision::MemberStatus& message, MemberStatus& status) {
 void write_past(const MemberStatus& status, supervision::MemberStatus& message) {
   write_landmark(status.traces.served, *message.mutable_served());
   message.mutable_held()->Assign(status.traces.held.begin(), status.traces.held.end());
+  message.set_seeded_for(status.traces.seeded_for);
   write_landmark(status.aired, *message.mutable_aired());
   message.set_served_name(status.served_name);
   for (const Ancestor& each : status.history)

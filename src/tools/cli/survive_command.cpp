@@ -58,18 +58,33 @@ std::string verdict_on_loss(const cluster::MemberStatuses& statuses, cluster::Se
   return lines;
 }
 
-/// A survivor that has lost its log may have gone on alone, unless the others' log still runs.
-admin::Past past_of_survivors(admin::Restoration& restoration, cluster::ServerSet site) {
-  for (std::size_t server = 0; server < restoration.statuses().size(); ++server) {
-    const std::optional<cluster::MemberStatus>& status = restoration.statuses()[server];
+cluster::ServerSet without_a_log(const cluster::MemberStatuses& statuses) {
+  cluster::ServerSet servers;
+  for (std::size_t server = 0; server < statuses.size(); ++server) {
+    const std::optional<cluster::MemberStatus>& status = statuses[server];
     const bool has_log = status->lineage != 0 && !cluster::has_damaged_log(status) &&
                          (status->position || status->phase != cluster::Phase::kSurveyed);
-    if (!site[server] || has_log || restoration.can_commit()) continue;
+    servers[server] = !has_log;
+  }
+  return servers;
+}
+
+/// A survivor that has lost its log may have gone on alone. So may any majority, if all that this server
+/// holds is a permit, or a log that began for both sites. Neither matters while the log still runs.
+admin::Past past_of_survivors(admin::Restoration& restoration, const cluster::MemberStatus& own,
+                              cluster::ServerSet site) {
+  const std::size_t servers = restoration.statuses().size();
+  const bool is_for_all =
+      own.list.servers.size() == servers && (own.restored || own.traces.seeded_for == servers);
+  cluster::ServerSet lost = without_a_log(restoration.statuses());
+  if (!is_for_all || lost.count() < cluster::majority_of(servers)) lost &= site;
+  if (lost.none() || restoration.can_commit()) return admin::Past::kWhole;
+  for (std::size_t server = 0; server < servers; ++server) {
+    if (!lost[server]) continue;
     fmt::print("{} has no sound log, so later updates may be lost, even if acknowledged.\n",
                restoration.config().servers[server].name);
-    return admin::Past::kMayBeLost;
   }
-  return admin::Past::kWhole;
+  return admin::Past::kMayBeLost;
 }
 
 /// Both commands begin a new lineage from the best log of the servers that answer.
@@ -156,7 +171,7 @@ struct Reunite : SiteCommand {
       if (!site[server] && (held > origin || (held == origin && !is_half_done)))
         throw InputError(name + " holds this history or a later one, so there is nothing to reunite");
     }
-    admin::SettledState settled = stop_log(restoration, past_of_survivors(restoration, site));
+    admin::SettledState settled = stop_log(restoration, past_of_survivors(restoration, own, site));
     const std::optional<std::size_t> holder = cluster::best_log(statuses);
     if (!holder || statuses[*holder]->position->lineage != origin)
       throw InputError("this site has no sound log, so updates may be lost: see `kestrel recover`");

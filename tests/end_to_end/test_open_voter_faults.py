@@ -1,0 +1,60 @@
+"""Open faults of the voters and the sites, as strict expected failures."""
+
+import os
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness import KESTREL, kestrel, wait_until
+from publisher_rig import TWO_PUBLISHERS
+from rig.sites import joined_sites
+from server_rig import etcd_of, members
+from test_known_faults import known_fault
+from test_seats import write_list
+
+
+@known_fault("a member keeps the election timeout with which it started")
+def test_a_server_allows_for_a_distant_one_that_was_off_when_it_started(make_feed):
+    with joined_sites("2,1", "280") as sites:
+        feed = make_feed(*sites.create_options(), servers=3, start=False)
+        restarted, near, far = feed.servers
+        sites.start(*feed.servers)
+        feed.wait_until_healthy()
+        far.stop()
+        wait_until(lambda: members(near)["members"][2]["seat"] == "none", "its removal")
+        restarted.kill()
+        sites.start(restarted)
+        wait_until(lambda: restarted.status().get("ready"), "its return")
+        sites.start(far)
+        feed.wait_until_healthy()
+        options = Path(f"/proc/{etcd_of(restarted)}/cmdline").read_text()
+        if int(re.search(r"--election-timeout=(\d+)", options)[1]) < 280:
+            pytest.fail("no answer of the distant server could keep it in the lead")
+
+
+@known_fault("only a running log shows that the publishers have not changed")
+def test_an_interrupted_reunion_is_run_again_without_naming_the_publishers(make_feed, tmp_path):
+    feed = make_feed("--encrypted", "--sites", "A,A,B", *TWO_PUBLISHERS, servers=3)
+    (*lost, survivor), listed = feed.servers, write_list(tmp_path, {1: "*"})
+    for server in lost:
+        server.kill()
+        shutil.rmtree(server.data)
+    options = "--config", survivor.config, "--seats"
+    kestrel("survive", "--confirm-off", "s1,s2", "--publishers", "kept,gone", *options, listed)
+    feed.start_around(survivor)
+    # It reads the list before it stops the log, and again afterwards.
+    os.mkfifo(pipe := tmp_path / "seats")
+    with subprocess.Popen([KESTREL, "reunite", "--publishers", "kept,gone", *options, pipe]) as first:
+        with pipe.open("w") as first_list:
+            pipe.unlink()
+            os.mkfifo(pipe)
+            first_list.write(listed.read_text())
+        with pipe.open("w"):
+            first.kill()
+    second = kestrel("reunite", *options, listed, check=False)
+    if "--publishers gone,kept" in second.stderr:
+        pytest.fail("it demands the publishers")
+    assert second.returncode == 0
