@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "terminal/core/test_rig.h"
+#include "terminal/reception/loss_meter.h"
 #include "terminal/reception/signal_watch.h"
 
 namespace kestrel::terminal_testing {
@@ -52,6 +53,26 @@ TEST_F(Causes, StoppedServersAreNotCalledPacketLoss) {
 TEST_F(Causes, AFadeOfTheSameLengthCountsAsLoss) {
   rig.black_out(8s);
   EXPECT_GT(worst_page_loss(10s), 0.2);
+}
+
+// A log that starts again makes several versions at once.
+TEST(LossMeter, TakesTheSilenceBeforeANewLineageForAnOutage) {
+  for (const bool has_restarted : {false, true}) {
+    core::LossMeter meter;
+    wire::ReceiverCounters counters;
+    wire::BeaconFrame beacon{.cycle = 5s, .report_interval = 100ms};
+    Instant now(1000s);
+    const auto hear = [&](Duration later, Version versions) {
+      counters.datagrams = ++counters.blocks;
+      beacon.version += versions;
+      beacon.latest += later;
+      meter.observe(counters, beacon, now += later);
+    };
+    for (int step = 0; step < 200; ++step) hear(100ms, 1);
+    if (has_restarted) beacon.ancestors = {{.lineage = 1, .last = beacon.version}};
+    hear(5s, 10);
+    EXPECT_EQ(meter.loss().total > 0.05, !has_restarted) << meter.loss().total;
+  }
 }
 
 TEST(SignalWatch, CallsASignalWeakOnlyIfPacketsGoOnArrivingAfterTheLastBlock) {

@@ -46,6 +46,8 @@ void LossMeter::observe(const wire::ReceiverCounters& counters, const wire::Beac
 
 void LossMeter::judge_silence(const wire::BeaconFrame& beacon, Instant now) {
   if (beacon.version == beacon_version_) return;
+  // The servers stop before they begin a lineage, and then make several versions at once.
+  if (std::exchange(ancestors_, beacon.ancestors) != beacon.ancestors) unjudged_silence_ = {};
   const Duration gap = pace_.gap();  // As it was before the silence.
   pace_.note(beacon.version, beacon.latest, beacon.report_interval);
   const double versions = static_cast<double>(beacon.version) - static_cast<double>(beacon_version_);

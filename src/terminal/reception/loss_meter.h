@@ -37,6 +37,7 @@ class LossMeter {
   Instant fade_felt_until_;
   Duration unjudged_silence_{};
   Version beacon_version_ = 0;
+  std::vector<Ancestor> ancestors_;
   Instant beacon_heard_;
   VersionPace pace_;
 };
