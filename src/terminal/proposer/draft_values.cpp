@@ -70,6 +70,10 @@ void guess_column(Draft& draft, std::size_t table, std::size_t number) {
                                "it used to be the quantity. If it never matters, free the column"};
       continue;
     }
+    if (!column.counts() && !key.starts_with('<') && any_number_in(cell)) {
+      guesses[key] = {{.open = true}, "another number here has a choice of its own"};
+      continue;
+    }
     cells.push_back(cell);
     quantities.push_back(use.quantity.value());
     symbols.insert(use.identity->symbol);
@@ -141,16 +145,43 @@ void take_only(Draft& draft, std::size_t table, std::size_t number) {
   column.values[shape_of(wanted) == kBlank ? std::string(kBlank) : folded(wanted)] = {};
 }
 
+/// Once one account's number has a choice, another must not count as any number. Those of this file do.
+void list_numbers(Draft& draft, std::size_t table, std::size_t number) {
+  Column& column = draft.layout.tables[table].columns[number];
+  const auto rest = column.values.find(kNumber);
+  if (rest == column.values.end() || rest->second.effect != Effect::kCount) return;
+  const Rule rule = column.values.extract(rest).mapped();
+  for (std::size_t index = 0; index < draft.reading->rows.size(); ++index) {
+    const RowReading& use = draft.reading->rows[index];
+    const std::string_view cell = draft.sheet.rows[index].cell(number);
+    if (use.place.table == table && (use.identity || is_line_of_cash(draft.layout, use)) &&
+        shape_of(cell) == kNumber)
+      column.values.try_emplace(folded(cell), rule);
+  }
+}
+
 /// An answer may name a cell, such as one account's number, that the column lists only by its shape.
 void take_values(Draft& draft, std::size_t table, std::size_t number) {
   Column& column = draft.layout.tables[table].columns[number];
   const std::string prefix = draft.column_id(table, number) + ":";
+  bool names_one = false;
+  bool names_rest = false;
   for (const auto& [id, answer] : draft.choices.answers) {
     if (!id.starts_with(prefix)) continue;
     const std::string key = folded(id.substr(prefix.size()));
     const auto has_it = [&](const Row& row) { return !key.empty() && folded(row.cell(number)) == key; };
-    if (column.values.contains(key) || std::ranges::any_of(draft.sheet.rows, has_it))
-      column.values[key] = parse_rule(*draft.answer(id));
+    if (key != kNumber && !column.values.contains(key) && std::ranges::none_of(draft.sheet.rows, has_it))
+      continue;
+    const Rule rule = column.values[key] = parse_rule(*draft.answer(id));
+    names_rest = names_rest || key == kNumber;
+    names_one =
+        names_one || (rule.effect != Effect::kCount && any_number_in(key) && shape_of(key) == kNumber);
+  }
+  if (names_rest) {
+    std::erase_if(column.values,
+                  [](const auto& value) { return value.second.open && any_number_in(value.first); });
+  } else if (names_one) {
+    list_numbers(draft, table, number);
   }
 }
 

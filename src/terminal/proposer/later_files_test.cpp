@@ -180,6 +180,31 @@ TEST(ConfirmedMark, MayBeChosenAgainstThem) {
   EXPECT_EQ(desk.value("Ticker;Anzahl;Zeit / EEE;1.000;10.45"), "5000 EUR");
 }
 
+TEST(CellUnits, MultiplyOnlyTheirOwnCell) {
+  Desk desk;
+  const std::string start = "Ticker,Bought,Sold / BBB,3,1 / AAA,";
+  ASSERT_EQ(desk.confirm(start + "5k,0",
+                         {{"Bought", "quantity"}, {"Sold", "subtract"}, {"Bought:k", "times 1000"}}),
+            "50040 USD");
+  EXPECT_EQ(desk.value(start + "5k,500"), "45040 USD");
+  EXPECT_EQ(desk.confirm(start + "5k,2k", {{"Sold:k", "times 1000"}}), "30040 USD");
+  ASSERT_EQ(desk.confirm(start + "50 S,0", {{"Bought:s", "minus"}}), "-460 USD");
+  EXPECT_EQ(desk.value(start + "50 S,10"), "partial 40 USD");
+}
+
+TEST(AccountNumbers, EachNeedsAChoiceOnceOneHasItsOwn) {
+  Desk desk;
+  const std::string start = "Account,Ticker,Qty / 001001,AAA,10 / ";
+  ASSERT_EQ(desk.confirm(start + "001002,BBB,10", {{"Account:001002", "skip"}}), "100 USD");
+  EXPECT_EQ(desk.value(start + "001002,CCC,5"), "100 USD");
+  for (const std::string number : {"1002", "1002.0", "001003"})
+    EXPECT_EQ(desk.confirm(start + number + ",BBB,10"), "'Account:" + number + "' is still open");
+  EXPECT_EQ(desk.confirm(start + "001003,BBB,10", {{"Account:<number>", "count"}}), "300 USD");
+  EXPECT_EQ(desk.value(start + "001004,BBB,10"), "300 USD");
+  for (const char* number : {"1002", "1002.0", "1.00E+03"})
+    EXPECT_THAT(desk.value(start + number + ",BBB,10"), StartsWith("unconfirmed")) << number;
+}
+
 TEST(SkippedTables, TakeNoRowThatWasAddedBelow) {
   Desk desk{.file = {.layouts = layouts_with_shipped({})}};
   const std::string download =
@@ -194,6 +219,14 @@ TEST(SkippedTables, TakeNoRowThatWasAddedBelow) {
        {"KO,100", "KO,100,60,,,,,,,,,,,,", ",Cash at bank,,,,5000", "Cash,,,,,,,,,,,5000",
         "999,COCA COLA,KO,100,60,6000,elsewhere", "999,COCA COLA,KO,100,60,6000,,elsewhere"})
     EXPECT_THAT(desk.value(download + " / " + row), StartsWith("unconfirmed")) << row;
+}
+
+TEST(SkippedTables, NorOneOfTheirWidthThatIsUnlikeTheirOwn) {
+  Desk desk;
+  const std::string text = "Ticker,Shares,Cost / AAA,10,9 / Paid on,From,Amount / 2026-12-01,AAA,5.10";
+  ASSERT_EQ(desk.confirm(text, {{"Paid on", "free"}, {"From", "free"}, {"Amount", "free"}}), "100 USD");
+  EXPECT_EQ(desk.value(text + " / 2027-01-04,AAA,5.20"), "100 USD");
+  EXPECT_THAT(desk.value(text + " / BBB,5,19"), StartsWith("unconfirmed"));
 }
 
 TEST(SavedAlias, TakesNoSecurityOfAnotherName) {

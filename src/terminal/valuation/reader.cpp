@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <functional>
 #include <unordered_set>
 #include <utility>
 
@@ -25,11 +26,11 @@ struct Verdict {
   Effect effect = Effect::kCount;
   std::string currency;
   Amount factor = Amount(Decimal{1, 0});
-  Amount unit = Amount(Decimal{1, 0});
   bool is_minus = false;
   bool has_factor = false;
   bool has_two_factors = false;    ///< They may be one multiplier that was given twice.
   bool has_listed_factor = false;  ///< It may be one of prices, and not meant for cash.
+  bool has_ruling_unit = false;
   bool may_be_left_out = false;
 
   [[nodiscard]] bool counts() const { return effect == Effect::kCount || effect == Effect::kMinus; }
@@ -47,10 +48,11 @@ struct Verdict {
     }
   }
 
-  /// A unit, as in 5k, is part of the quantity.
+  /// A factor, as in 5k, is part of its own cell's quantity. Any other choice acts on the whole row.
   void apply_unit(const Rule& rule) {
-    if (rule.effect != Effect::kTimes) return apply(rule);
-    unit *= Amount::parse(rule.argument).value_or(Amount());
+    if (rule.effect == Effect::kTimes || rule.effect == Effect::kCount) return;
+    apply(rule);
+    has_ruling_unit = true;
   }
 
   /// An account that is left out takes its cash with it. A blank or a kind of figure names no account.
@@ -241,15 +243,24 @@ class Reader {
     return &found->second;
   }
 
+  [[nodiscard]] bool reads_as_holding(const Table& table) const {
+    return !is_blank(row().cell(table.find(Role::kSymbol))) &&
+           quantity_in(row(), table, reading_.decimal_mark);
+  }
+
   /// Whether a row of a table that is skipped belongs to it, and is no holding that was added below.
-  [[nodiscard]] bool fits_skipped_table() const {
+  [[nodiscard]] bool fits_skipped_table() {
     const std::size_t width = row().cells.size();
     const std::size_t columns = table_->columns.size();
     const auto would_hold = [&](const Table& other) {
-      return 2 * width <= other.columns.size() + columns && other.columns.size() < columns &&
-             !is_blank(row().cell(other.find(Role::kSymbol))) &&
-             quantity_in(row(), other, reading_.decimal_mark);
+      // Where the widths do not tell, the table's earlier rows may.
+      const bool is_nearer = other.columns.size() < columns ? 2 * width <= other.columns.size() + columns
+                                                            : unlike_holdings_.contains(table_);
+      return is_nearer && reads_as_holding(other);
     };
+    if (has_number(row()) &&
+        std::ranges::none_of(layout_.tables, std::bind_front(&Reader::reads_as_holding, this)))
+      unlike_holdings_.insert(table_);
     // A label and its amount may stand in any two columns.
     const std::size_t filled = width - std::ranges::count(row().cells, "");
     return width <= columns && 2 * width > columns && (filled > 2 || filled == columns) &&
@@ -300,7 +311,8 @@ class Reader {
     if (section_ == Effect::kSkip && use.identity) verdict.effect = Effect::kSkip;
     if (use.identity && verdict.counts()) verdict.apply({section_});
     const bool is_contradicted = (rule != nullptr && use.has_own_rule && verdict.contradicts(*rule)) ||
-                                 (verdict.counts() && verdict.has_two_factors);
+                                 (verdict.counts() && verdict.has_two_factors) ||
+                                 (verdict.has_ruling_unit && has_several_quantities());
     if (is_contradicted) verdict.effect = Effect::kUnclear;
     section_has_rows_ = section_has_rows_ || use.identity;
     if (verdict.counts() && !use.identity) {
@@ -313,6 +325,22 @@ class Reader {
     use.effect = Rule{verdict.effect}.effect_below() ? Effect::kUnclear : verdict.effect;
     if (use.effect != Effect::kSkip && use.effect != Effect::kTotal) add_holding(use, verdict);
     if (is_contradicted) reading_.holdings.back().doubt = kConflictOfChoices;
+  }
+
+  [[nodiscard]] bool has_several_quantities() const {
+    std::size_t count = 0;
+    for (std::size_t column = 0; column < table_->columns.size(); ++column) {
+      if (table_->columns[column].counts() &&
+          row().cell(column).find_first_of("123456789") != std::string::npos)
+        ++count;
+    }
+    return count > 1;
+  }
+
+  [[nodiscard]] std::optional<Amount> full_quantity(const RowReading& use) const {
+    const auto has_units = [](const Column& column) { return column.counts() && !column.values.empty(); };
+    if (!use.quantity || std::ranges::none_of(table_->columns, has_units)) return use.quantity;
+    return quantity_in(row(), *table_, reading_.decimal_mark, Units::kApplied);
   }
 
   /// Says whether it opens a section.
@@ -397,10 +425,9 @@ class Reader {
       verdict.currency = currency_code(alias->substr(alias->find(':') + 1));
     }
     const std::optional<Amount> quantity =
-        use.effect == Effect::kCash ? cash_amount(use, holding) : use.quantity;
+        use.effect == Effect::kCash ? cash_amount(use, holding) : full_quantity(use);
     holding.has_quantity = quantity.has_value();
     holding.quantity = quantity.value_or(Amount());
-    holding.quantity *= verdict.unit;
     holding.quantity *= verdict.factor;
     use.factor = verdict.factor.approximate();
     if (verdict.is_minus && holding.quantity.positive()) holding.quantity = -holding.quantity;
@@ -426,7 +453,7 @@ class Reader {
   }
 
   std::optional<Amount> cash_amount(RowReading& use, Holding& holding) const {
-    std::optional<Amount> amount = use.quantity;
+    std::optional<Amount> amount = full_quantity(use);
     const std::optional<Figure> value = value_figure();
     if (value && (!amount || amount->sign() == 0)) amount = value->amount;
     // A label and its amount do not follow the table's columns.
@@ -508,6 +535,7 @@ class Reader {
   std::set<std::string> met_lines_;
   std::set<RowIdentity> met_rows_;
   std::set<const Table*> filled_tables_;
+  std::set<const Table*> unlike_holdings_;  ///< Skipped tables with a row that no other could take.
 };
 
 }  // namespace

@@ -36,6 +36,32 @@ bool differs_in_length(const Sheet& sheet, std::size_t index, std::size_t column
   });
 }
 
+void apply_unit(const Column& column, Figure& figure) {
+  if (figure.unit.empty()) return;
+  const auto unit = column.values.find(folded(figure.unit));
+  if (unit != column.values.end() && unit->second.effect == Effect::kTimes)
+    figure.amount *= Amount::parse(unit->second.argument).value_or(Amount());
+}
+
+/// Whether a number needs a choice of its own, since another is singled out. If the rest have a choice
+/// together, only one that may be that number respelled does, as 1002.0 for 001002.
+bool needs_own_choice(const Column& column, std::string_view cell, const std::string& shape) {
+  const auto rest = column.values.find(shape);
+  const Rule usual = rest == column.values.end() ? Rule() : rest->second;
+  return std::ranges::any_of(column.values, [&](const auto& value) {
+    if (value.first.starts_with('<') ||
+        (value.second.effect == usual.effect && value.second.argument == usual.argument))
+      return false;
+    const std::optional<Amount> singled = any_number_in(value.first);
+    const std::optional<Amount> number = singled ? any_number_in(cell) : std::nullopt;
+    if (!number) return false;
+    if (rest == column.values.end()) return singled->sign() != 0 || number->sign() == 0;
+    const bool is_rounded = cell.find_first_of("Ee") != std::string::npos;
+    return number == singled || (is_rounded && std::abs(number->approximate() - singled->approximate()) <
+                                                   std::abs(singled->approximate()) / 100);
+  });
+}
+
 }  // namespace
 
 std::vector<Place> places_in(const Sheet& sheet, const Layout& layout) {
@@ -116,13 +142,14 @@ DecimalMark decimal_mark_in(const Sheet& sheet, const Layout& layout, const std:
           false, unclear};
 }
 
-std::optional<Amount> quantity_in(const Row& row, const Table& table, char decimal_mark) {
+std::optional<Amount> quantity_in(const Row& row, const Table& table, char decimal_mark, Units units) {
   std::optional<Amount> net;
   for (std::size_t column = 0; column < table.columns.size(); ++column) {
     // Any other word for no value may mean that it is unknown.
     if (!table.columns[column].counts() || is_blank(row.cell(column))) continue;
-    const std::optional<Figure> figure = figure_in(row.cell(column), decimal_mark);
+    std::optional<Figure> figure = figure_in(row.cell(column), decimal_mark);
     if (!figure) return {};
+    if (units == Units::kApplied) apply_unit(table.columns[column], *figure);
     if (!net) net.emplace();
     // Sales may be written with their minus.
     *net += table.columns[column].role == Role::kSubtract && figure->amount.positive() ? -figure->amount
@@ -156,7 +183,9 @@ std::pair<std::string, const Rule*> listing_of(const Column& column, std::string
   }
   const std::string shape = shape_of(cell);
   if (!shape.starts_with('<') || shape == kBlank) return listing(shape);
-  if (const std::string literal = folded(cell); column.values.contains(literal)) return listing(literal);
+  if (const std::string literal = folded(cell);
+      column.values.contains(literal) || needs_own_choice(column, cell, shape))
+    return listing(literal);
   const bool may_be_date = shape == kDate || (shape == kNumber && cell.size() == 8 && cell.starts_with("20"));
   return listing(may_be_date && !column.values.contains(shape) && column.values.contains(kOneDate) ? kOneDate
                                                                                                    : shape);

@@ -21,8 +21,11 @@ struct DecimalMark {
 /// The mark that alone explains the file's quantities, prices and values, or else the layout's.
 DecimalMark decimal_mark_in(const Sheet& sheet, const Layout& layout, const std::vector<Place>& places);
 
+/// Whether a cell such as 5k is multiplied as its column says.
+enum class Units : bool { kAsWritten, kApplied };
 /// The net of the row's columns of quantities. Nothing if all are blank, or one is no number.
-std::optional<Amount> quantity_in(const Row& row, const Table& table, char decimal_mark);
+std::optional<Amount> quantity_in(const Row& row, const Table& table, char decimal_mark,
+                                  Units units = Units::kAsWritten);
 
 /// In its column, or else by the sign of its price or its value.
 std::string stated_currency(const Row& row, const Table& table, char decimal_mark);
