@@ -89,6 +89,18 @@ def test_nor_do_those_that_are_refused_for_their_records_length(make_feed):
     assert sent[-1].result(), "the batch before it made room"
 
 
+def test_a_batch_behind_a_refused_one_has_the_room_that_one_before_it_made(make_feed):
+    publisher, text = kestrel.Publisher([address(make_feed())]), "x" * 9000
+    for _ in range(20):  # The three must fall in one version, as they nearly always do.
+        publisher.publish({"K0001": {"name": text, "currency": "USD"}})
+        publisher.send({"K0001": {"name": "short"}})
+        publisher.send({"K0002": {"bid": "no number"}})
+        assert publisher.send({"K0001": {"currency": text}}).result(DEADLINE_S)
+        publisher.publish({"K0001": {"currency": "USD"}})
+    with pytest.raises(kestrel.Refused):
+        publisher.close()
+
+
 STOPPED_PUBLISHER = """
 import kestrel, os, sys
 publisher = kestrel.Publisher(sys.argv[1:], timeout=0)

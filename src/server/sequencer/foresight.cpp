@@ -37,6 +37,18 @@ std::string refusal_for_length(const Command& command, const store::ChannelStore
 
 }  // namespace
 
+bool Foresight::may_be_shortened(std::string_view key) {
+  for (; searched_ < taken_.size(); ++searched_) {
+    for (const CommandView command : taken_[searched_]->commands) {
+      bool may_shorten = command.kind == Command::Kind::kClear || command.kind == Command::Kind::kDelete;
+      command.for_each_field(
+          [&](FieldIndex, ValueView value) { may_shorten = may_shorten || !value.is_number(); });
+      if (may_shorten) shortened_.insert(command.key);
+    }
+  }
+  return shortened_.contains(key);
+}
+
 std::optional<publishers::Receipt> Foresight::refusal_of(const Batch& batch,
                                                          const store::ChannelStores& store) {
   constexpr auto kRejected = publishers::Receipt::Status::kRejected;
@@ -51,7 +63,8 @@ std::optional<publishers::Receipt> Foresight::refusal_of(const Batch& batch,
   std::set<std::string> changed;
   for (const Command command : batch.commands) {
     if (!changed.insert(command.key).second || command.kind != Command::Kind::kSet) continue;
-    if (std::string reason = refusal_for_length(command, store); !reason.empty())
+    if (std::string reason = refusal_for_length(command, store);
+        !reason.empty() && !may_be_shortened(command.key))
       return refusal(kRejected, std::move(reason));
   }
   return std::nullopt;

@@ -114,6 +114,7 @@ std::optional<RetryKey> ProposalBuilder::enter(const Submission& submission) {
   if (submission.batch->opens_run) return RetryKey{new_run_name(submission)};
   std::optional<RetryKey> key = retry_key_of(*submission.batch);
   if (!key) return std::nullopt;
+  foresight_.note_taken(submission.batch);
   key->self_chosen = retries_.is_self_chosen(key->run);
   sequenced_[key->run][key->sequence] = decisions_.size();
   return key;
