@@ -18,6 +18,21 @@ It did not check that the simulation's seeds tell their old stories, now that th
 | `Draft.TakesNoRecordForARemark` | e2f57d35 | The row `EOF,,` gained a line break, and its case without one is gone. | Keep both, and demand the record or a named refusal. |
 | `Seats.StayCutOffWhenTheirBarEnds` | 9b15b5d2 | Any later week passes, so needless renewals could too. | After the first round, demand exactly the next week and no renewal. |
 
+The first three have since been given the tests that the last column proposes, and those pass. The vote is checked after 7 and 36 s, and no server's log may note a removal.
+The plain restores are in `test_a_restore_of_a_running_feed_needs_nobody_to_vouch`, where the encrypted one takes its list of seats.
+
+## Later changes to the tests of the cluster
+
+The model that changed these wrote this table, so it needs a second reader.
+
+| Check | How it was loosened | What it demands now |
+|---|---|---|
+| `test_five_start_with_two_empty_disks` | f55ea7da had an operator run `replace`. | The old demand is back as an expected failure, since [the wait prevents a loss](bugs/five-wait-beside-empty-disks.md). All five now stop together, so that the two always vote. The audit's `five` still runs `replace`. |
+| `DiskRule.TwoOfFiveMayBeLostUnlessTheyWereAQuorum` | f55ea7da excused the two that it had emptied. | Five of its six old cases are the expected failure `DiskRule.FiveGoOnUnaskedWithTwoEmptyDisksThatWereNoQuorum`. The sixth passes in `DiskRule.ThreeOfFiveWaitIfAnOldCopyAmongThemCouldHideAWrite`. |
+| One current disk beside two old ones | f55ea7da made it recover, and dropped the check of receipts. | A recovery ends every run, so a batch that is sent again must get `NORUN` from each server. `test_a_current_disk_beside_old_ones_keeps_every_write_and_receipt` has the old check. It passes with one old disk, and is an expected failure with two. |
+| `test_a_rebuild_with_the_first_servers_lets_no_removed_one_back_in` | e4382120 matched only "no longer". | It matches the refusal by serial. `test_a_new_certificate_for_a_removed_servers_host_takes_no_backup` matches the one by host. |
+| `test_a_removed_server_is_told_apart_from_another_on_its_host` | Since 7cedf978, `create` writes the file that it waits for. | A second case deletes that file first, so the server must note its own certificate. Both match the refusal by serial. |
+
 ## Other changes
 
 The rest are as strict or stricter, or rightly changed because the product refuses more. These needed a closer look.

@@ -12,4 +12,5 @@
 **What was weighed.** A new spelling of the URL would only make etcd refuse the stale list, and etcd cannot be told whom to ask. So the hung voter would have to be removed while its supervisor answers.
 A supervisor that stopped waiting for its member would next hang in reading the disk. Both need a new state in the rule for old disks, and in its model.
 
-**Tests.** `test_one_of_five_rejoins_while_the_disk_of_the_first_hangs` and `test_a_server_whose_disk_hangs_can_be_stopped_and_replaced` are strict expected failures.
+**Tests.** `test_one_of_five_rejoins_while_the_disk_of_the_first_hangs` and `test_a_server_whose_disk_hangs_can_be_stopped_and_replaced` now pass.
+The first fault remains where no more voters can be removed. `test_a_server_joins_three_voters_of_five_while_the_first_hangs` is its expected failure.

@@ -3,6 +3,7 @@
 import os
 import re
 import shutil
+import signal
 import subprocess
 from pathlib import Path
 
@@ -12,14 +13,15 @@ from harness import KESTREL, kestrel, wait_until
 from publisher_rig import TWO_PUBLISHERS
 from rig.sites import joined_sites
 from server_rig import etcd_of, members
+from test_hung_disk import hung_syncs
 from test_known_faults import known_fault
 from test_seats import write_list
 
 
 @known_fault("a member keeps the election timeout with which it started")
-def test_a_server_allows_for_a_distant_one_that_was_off_when_it_started(make_feed):
+def test_a_server_allows_for_a_distant_one_that_was_off_when_it_started(quiet_disk, make_feed):
     with joined_sites("2,1", "280") as sites:
-        feed = make_feed(*sites.create_options(), servers=3, start=False)
+        feed = make_feed(*sites.create_options(), servers=3, start=False, place=quiet_disk)
         restarted, near, far = feed.servers
         sites.start(*feed.servers)
         feed.wait_until_healthy()
@@ -58,3 +60,22 @@ def test_an_interrupted_reunion_is_run_again_without_naming_the_publishers(make_
     if "--publishers gone,kept" in second.stderr:
         pytest.fail("it demands the publishers")
     assert second.returncode == 0
+
+
+@known_fault("a joining member believes the first one that answers, and the last three voters all stay")
+def test_a_server_joins_three_voters_of_five_while_the_first_hangs(make_feed, tmp_path):
+    hung, asked, _, joiner, off = make_feed(servers=5).servers
+    for server in (joiner, off):
+        server.kill()
+    wait_until(lambda: [each["seat"] for each in members(asked)["members"][3:]] == ["none"] * 2, "removals")
+    hung.process.send_signal(signal.SIGSTOP)
+    with hung_syncs(hung, tmp_path / "trace"):
+        wait_until(lambda: members(asked)["quorum"], "the others to write")
+        joiner.start()
+
+        def failed_joins():
+            return joiner.log.read_text().count("the new member did not catch up: it ended")
+
+        wait_until(lambda: failed_joins() >= 3 or joiner.status().get("ready"), "its tries")
+        if not joiner.status()["ready"]:
+            pytest.fail("each of its members has ended")
