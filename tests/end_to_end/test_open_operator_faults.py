@@ -14,6 +14,7 @@ import redis
 from harness import KESTREL, RECORDS, kestrel, wait_until
 from rig.programs import running
 from terminal_daemon import Daemon
+from test_old_disks import offered_version
 from test_seats import await_reading, install, reading, seats, write_list
 from test_upkeep_faults import command
 
@@ -284,6 +285,27 @@ def test_a_restore_gives_no_load_to_a_namesake_of_its_publisher(make_feed, tmp_p
     if done.returncode == 0:
         pytest.fail("a publisher with limited rights has cleared another's load")
     assert "belongs to publisher" in done.stderr
+
+
+def test_a_slow_recovery_discards_no_write_of_a_feed_that_has_gone_on(make_feed, tmp_path):
+    feed = make_feed("--encrypted", servers=3)
+    (survivor, *lost), listed = feed.servers, write_list(tmp_path, {1: "*"})
+    command(survivor, "backup", tmp_path / "backup")
+    feed.kill()
+    for server in lost:
+        shutil.rmtree(server.data)
+    word = "--accept-loss-after", str(offered_version(survivor)), "--no-login", "--confirm-numbers"
+    feed.start_around(survivor)
+    os.mkfifo(pipe := tmp_path / "seats")
+    alert = ["env", "GRPC_CLIENT_CHANNEL_BACKUP_POLL_INTERVAL_MS=10"]
+    recovery = [*alert, KESTREL, "recover", *word, "--seats", pipe, "--config", survivor.config]
+    with subprocess.Popen(recovery, stderr=subprocess.PIPE, text=True) as slow:
+        with pipe.open("w") as slow_list:
+            command(lost[0], "restore", tmp_path / "backup", "--confirm-off", "s1", "--seats", listed)
+            wait_until(lambda: accepts(lost[0]), "a write")
+            slow_list.write(listed.read_text())
+        assert "has gone on meanwhile" in slow.communicate()[1]
+    assert lost[0].redis().hget("K0001", "volume") == "7"
 
 
 def test_the_slower_of_two_reunions_discards_no_write(make_feed, tmp_path):

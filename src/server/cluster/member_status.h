@@ -133,6 +133,10 @@ struct MemberStatus {
 /// By each server's place in the list. Empty where a supervisor did not answer.
 using MemberStatuses = std::vector<std::optional<MemberStatus>>;
 
+inline bool runs_member(const MemberStatus& status) {
+  return status.phase == Phase::kStarting || status.phase == Phase::kVoting;
+}
+
 /// Only `kestrel recover` on that server can tell how far such a log goes.
 inline bool has_damaged_log(const std::optional<MemberStatus>& status) {
   return status && status->phase == Phase::kSurveyed && status->damaged;

@@ -14,7 +14,8 @@ struct RestoreOrder {
   config::ServerList servers;  ///< The latest list that the command found, with those that are left out.
   /// If the state was read from stopped logs: a server obeys only while it is in one of these stops.
   std::vector<std::uint64_t> stops;
-  std::set<std::string> revoked;  ///< The certificates that the restored state knows to be.
+  std::set<std::string> revoked;    ///< The certificates that the restored state knows to be.
+  bool spares_running_log = false;  ///< A server whose member runs does not obey. Only the command sets this.
 };
 
 }  // namespace kestrel::cluster

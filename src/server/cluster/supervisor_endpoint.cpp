@@ -140,6 +140,7 @@ class Service final : public supervision::Supervision::Service {
     return answer(*request, [&] {
       const MemberStatus status = status_.get();
       if (!request->stops().empty() && std::ranges::count(request->stops(), status.stop) == 0) return false;
+      if (request->spares_running_log() && runs_member(status)) return false;
       return request->lineage() > status.lineage &&
              staging_.order({{request->lineage(), request->version()},
                              {request->left_out().begin(), request->left_out().end()},

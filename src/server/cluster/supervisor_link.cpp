@@ -380,6 +380,7 @@ bool SupervisorLinks::order_restore(std::size_t server, const RestoreOrder& orde
   request.mutable_recipients()->Assign(order.recipients.begin(), order.recipients.end());
   request.mutable_stops()->Assign(order.stops.begin(), order.stops.end());
   request.mutable_revoked()->Assign(order.revoked.begin(), order.revoked.end());
+  request.set_spares_running_log(order.spares_running_log);
   request.set_lineage(order.state.lineage);
   request.set_version(order.state.version);
   request.set_list(config::encode_server_list(order.servers));

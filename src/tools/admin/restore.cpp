@@ -185,6 +185,28 @@ checkpoint::Checkpoint Restoration::salvage_stopped() {
   return std::move(found.state);
 }
 
+void Restoration::rely_on(cluster::MemberStatuses judged) {
+  judged_ = std::move(judged);
+  require_unmoved();
+}
+
+/// A log that has gone on may have acknowledged writes, which nobody has agreed to lose.
+void Restoration::require_unmoved() {
+  if (!judged_) return;
+  const auto reach = [](const cluster::MemberStatus& status) {
+    return std::pair(status.position.value_or(cluster::LogPosition()).rank(), status.traces.checkpointed);
+  };
+  for (const std::size_t server : answering_) {
+    const std::optional<cluster::MemberStatus>& before = judged_->at(server);
+    const std::optional<cluster::MemberStatus> now = links_.value().ask(server, cluster::kSilenceTimeout);
+    if (before && now && !cluster::runs_member(*now) && reach(*now) == reach(*before)) continue;
+    std::string_view news = now ? "has gone on meanwhile" : "no longer answers";
+    if (!before) news = "has only just answered";
+    throw InputError(fmt::format("{} {}, so nothing has been changed. Run this again",
+                                 config_.servers[server].name, news));
+  }
+}
+
 void Restoration::leave_out_the_silent() {
   for (std::size_t server = 0; server < statuses_.size(); ++server) {
     if (off_[server]) left_out_.push_back(config_.servers[server].name);
@@ -320,10 +342,12 @@ Lineage Restoration::begin(SettledState& settled) {
       std::max({heard.lineage, state.lineage, highest_known(heard.key_serial)}), os::wall_now());
   state.servers = config_.servers_revision > 0 ? config::encode_server_list(config_.list()) : "";
   stage(state);
+  require_unmoved();
   hold_further_changes();
   if (!settled.unmarked_root.empty()) record_seats(settled.unmarked_root);
   cluster::RestoreOrder order{
       {state.lineage, state.store.version()}, left_out_, {}, config_.list(), stops_, state.revoked};
+  order.spares_running_log = judged_.has_value();
   for (const std::size_t server : answering_) order.recipients.push_back(config_.servers[server].name);
   // If the others can go on alone, a permit on a stopped disk could only grow old.
   if (!majority_answers() && is_stopped_here()) {

@@ -26,6 +26,9 @@ class Restoration {
   /// their disks hold. Throws InputError if that takes another server's checkpoint. Whatever `settle` would
   /// refuse is refused before the stop.
   [[nodiscard]] SettledState stop_and_salvage(Past past, const OperatorsWord& word);
+  /// The state was chosen while the servers were as `judged`. Throws InputError if any has answered since, or
+  /// has moved on, and so does begin().
+  void rely_on(cluster::MemberStatuses judged);
   /// The servers that answer will go on as if there were no others, for as long as their processes run.
   void leave_out_the_silent();
 
@@ -50,6 +53,7 @@ class Restoration {
   [[nodiscard]] std::string names_of(cluster::ServerSet servers) const;
   [[nodiscard]] Lineage highest_known(std::uint32_t key_serial);
   void stage(const checkpoint::Checkpoint& state);
+  void require_unmoved();
   void hold_further_changes() const;
   void require_good_certificates(cluster::Serials revoked) const;
   void require_key_everywhere(std::uint32_t current) const;
@@ -60,6 +64,7 @@ class Restoration {
   settings::ServerConfig config_;
   std::optional<cluster::SupervisorLinks> links_;  ///< Empty while the bundle has no certificates.
   cluster::MemberStatuses statuses_;
+  std::optional<cluster::MemberStatuses> judged_;
   std::vector<std::size_t> answering_;  ///< This server comes first.
   std::optional<std::vector<Memory>> memories_;
   std::map<std::size_t, std::optional<Progress>> progress_;  ///< By server, from before those.

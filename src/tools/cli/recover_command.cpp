@@ -27,14 +27,6 @@ void require_no_quorum(const cluster::Roster& roster) {
     throw InputError("the servers have a quorum, so there is nothing to recover. Start any that is stopped");
 }
 
-void require_all_checked(const cluster::Roster& roster, const admin::Restoration& restoration) {
-  for (std::size_t server = 0; server < roster.rows().size(); ++server) {
-    if (restoration.statuses()[server] && !roster.rows()[server].status)
-      throw InputError(roster.rows()[server].name +
-                       " has only just answered, so nothing has been changed. Run this again");
-  }
-}
-
 /// Recovery discards every other log, so it must not pass over a better one, or over a later checkpoint.
 void check_others(const settings::ServerConfig& config, const cluster::Roster& roster,
                   const admin::Salvage& found) {
@@ -122,9 +114,9 @@ struct Recover {
       const cluster::Roster all(peers::cluster_settings_of(later), cluster::kSilenceTimeout);
       require_no_quorum(all);
       check_others(later, all, found);
-      require_all_checked(all, restoration);
+      restoration.rely_on(all.statuses());
     } else {
-      require_all_checked(roster, restoration);
+      restoration.rely_on(roster.statuses());
     }
     admin::SettledState settled =
         restoration.settle(std::move(found.state), admin::Past::kMayBeLost, flags.word(config, file));
