@@ -177,6 +177,16 @@ A file stays under the first heading if it left anything open, though later work
 
 ### Open, wholly or in part
 
+- [A confirmed choice gave a wrong total once the file or the feed had changed](bugs/later-holdings-under-earlier-choices.md)
+- [A second program took a program's deleted state folder](bugs/second-program-takes-a-deleted-folder.md)
+- [After the loss of every disk, a restore forgets what followed its backup](bugs/restore-forgets-what-followed-its-backup.md)
+- [A rebuild admitted every certificate that its own list lacked](bugs/rebuild-admits-unlisted-certificates.md)
+- [A disk that hangs keeps restarted servers out](bugs/hung-disk.md)
+- [Giving way to a daemon could cancel a transaction, or end a program's answers](bugs/giving-way-to-a-daemon.md)
+- [Five servers wait beside empty disks](bugs/five-wait-beside-empty-disks.md)
+- [A backup holds the secret of every seat](bugs/backup-holds-the-seats-master.md)
+- [Attached transactions starve each other](bugs/attached-transactions-starve.md)
+- [Old disks lost acknowledged writes unnoticed](bugs/026-old-disks-lose-writes.md)
 - [Short fades made a terminal wait a minute for a replay that missed its hole](bugs/replay-awaited-through-short-fades.md)
 - [A PING that had waited revived a dead publisher](bugs/old-ping-revives-publisher.md)
 - [On slow disks, one large batch deposed every broadcaster](bugs/083-large-batch-on-slow-disks.md)
@@ -194,7 +204,7 @@ A file stays under the first heading if it left anything open, though later work
 - [Waits of the rule for disks that may be needless](bugs/needless-waits-of-the-disk-rule.md)
 - [One destination vouched for all, and earlier air for later](bugs/one-destination-vouched-for-all.md)
 - [Writes that raced through several servers ended on an older value](bugs/racing-writes-end-on-the-older.md)
-- [A renewal of the secrets stranded terminals that were off](bugs/renewal-strands-sleeping-terminals.md)
+- [A renewal of the secrets strands terminals that were off](bugs/renewal-strands-sleeping-terminals.md)
 - [A restart forgets which channels a dead relay leaves out](bugs/restart-forgets-a-relays-channels.md)
 - [`reunite` took a stale state for whole](bugs/reunion-of-a-stale-state.md)
 - [Anybody who reaches a relay's port can use up its rate](bugs/stranger-floods-a-relay.md)
@@ -323,6 +333,14 @@ A file stays under the first heading if it left anything open, though later work
 
 ### Mended
 
+- [A bundle that changed no address was never revoked](bugs/unchanged-list-noted-no-certificate.md)
+- [A sound batch was refused for a length that its record no longer had](bugs/sound-batch-refused-for-length.md)
+- [A slow `recover` discarded the writes of a feed that had gone on](bugs/slow-recovery-discards-writes.md)
+- [A server that was restored with a revoked certificate said "two histories"](bugs/restore-on-a-revoked-bundle.md)
+- [A restart of the log was called packet loss](bugs/restart-of-the-log-called-packet-loss.md)
+- [Cash, added rows and a halted share counted as nothing](bugs/lines-that-counted-as-nothing.md)
+- [A daemon that could not start ended a program's terminal](bugs/failing-daemon-ends-a-programs-terminal.md)
+- [`draft` overlooked a column of currencies, and let the columns of its own rules slip](bugs/draft-overlooked-its-currencies.md)
 - [A lone report made a weak signal pass for tuning in](bugs/weak-signal-called-tuning-in.md)
 - [Long snapshots lost pages in steady loss, and grew too old](bugs/snapshots-evict-what-sums-need.md)
 - [A market of 1 to 1.5 caches lost pages in short fades](bugs/short-sums-near-the-cache.md)
@@ -351,8 +369,6 @@ A file stays under the first heading if it left anything open, though later work
 - [Reports that had come whole did not count as sent, behind one that was known to be missed](bugs/whole-reports-behind-a-missed-one.md)
 - [A witness whose seat lacked a channel kept the feed unhealthy](bugs/witness-without-a-channel.md)
 - [An overtaken asyncio call does its work on the event loop](bugs/awaited-work-runs-on-the-loop.md)
-- [Attached transactions starve each other](bugs/attached-transactions-starve.md)
-- [Giving way to a daemon could cancel a transaction, or end a program's answers](bugs/giving-way-to-a-daemon.md)
 - [A forked child hung on some of what it inherits](bugs/forked-child-hangs-on-a-scan.md)
 - [A dead relay's last answer hid its death for a moment](bugs/dead-relays-last-answer.md)
 - [After the upgrade, a roll clears a feed's own field `dropped_on`](bugs/upgrade-clears-own-dropped-on.md)
@@ -521,7 +537,6 @@ A file stays under the first heading if it left anything open, though later work
 - [Other commands under a used number were acknowledged, and never applied](bugs/other-commands-under-a-used-number.md)
 - [A sequence numbered from 0 lost its first batch](bugs/052-sequence-from-zero.md)
 - [A damaged member's id was cast from a real number](bugs/damaged-member-id.md)
-- [A disk that hangs keeps restarted servers out](bugs/hung-disk.md)
 - [A committed number was called refused, and the next batch was lost](bugs/retry-under-narrower-rights.md)
 - [A roll did not list some of its file's keys, and another source deleted them](bugs/keys-that-a-roll-did-not-list.md)
 - [An abandoned roll stayed unfinished though its file was rolled again](bugs/rerun-did-not-end-a-roll.md)
@@ -609,7 +624,6 @@ A file stays under the first heading if it left anything open, though later work
 - [A legal batch was refused because of its splits](bugs/015-batch-refused-for-its-splits.md)
 - [One known symbol let a wrong file replace the saved portfolio](bugs/021-wrong-file-replaces-portfolio.md)
 - [A function of thousands of single reads barely advanced](bugs/025-many-small-reads.md)
-- [Old disks lost acknowledged writes unnoticed](bugs/026-old-disks-lose-writes.md)
 - [A restore or a recovery revived a revoked credential](bugs/033-restore-revives-credential.md)
 - [Removing the last publisher opened a feed at its next restart](bugs/036-last-publisher-opens-feed.md)
 - [One flipped bit in a stopped member's database lost acknowledged writes](bugs/048-flipped-state-key.md)

@@ -6,7 +6,7 @@
 
 **Fix.** Each item was read against the code of 0.6.0. The stronger reading stands wherever the program keeps it.
 
-**Test.** None is new. Each mended command was run on three servers with TLS and a publisher. Outcomes that say "program" rest on the tests of those fixes.
+**Test.** None is new. Each mended command was run on three servers, but the way back to 0.5.0 only by its tester. Outcomes that say "program" rest on the tests of those fixes.
 
 ## Contradictions
 
@@ -73,6 +73,8 @@ Items 1, 8, 9, 10, 13, 16, 17, 19 and 21 are judged here by reading. They have n
 | A restore | The step has `--publishers`, and gives the backup to the bundle's user. |
 | A rebuild | The step has `--popularity`, and starts from the feed's own schema, which an export needs. |
 | A new authority | The steps are new. After them the feed took writes, and a copy of an old bundle got no backup. |
+| `survive`, `reunite` and `source list` on a feed with publishers | A later model tester found that they lack `--publishers` or `--publisher`, which the steps now have. That `reunite` demands it is a known issue. |
+| The way back to 0.5.0 | That tester's servers said "two histories". The changelog now has their second restore, and takes the backup with the old program. |
 | A form of holdings | It must be multipart, and the manual says so. |
 | A restore that removes a channel | The page on channels says so. The terminal's false cause is a known issue. |
 | `NOAUTH` from a load | The manual names `--publisher`. The message is unchanged. |
