@@ -33,8 +33,7 @@ CommonFactors::CommonFactors(const Schema& schema, const importer::FileRecords& 
   const std::vector<bool> is_price = importer::price_flags(schema);
   for (const FieldIndex field : file.fields) {
     if (schema.fields[field].type != FieldType::kTimestamp &&
-        (is_price[field] ||
-         (schema.valuation.empty() && RE2::FullMatch(schema.fields[field].name, kPriceName))))
+        (is_price[field] || RE2::FullMatch(schema.fields[field].name, kPriceName)))
       columns_.try_emplace(field);
   }
 }
@@ -77,6 +76,7 @@ bool CommonFactors::is_common(std::span<const PriceChange> changes, const PriceC
 }
 
 void CommonFactors::check() {
+  const std::vector<bool> is_price = importer::price_flags(schema_);
   for (auto& [index, changes] : columns_) {
     if (changes.empty()) continue;
     const Field& field = schema_.fields[index];
@@ -90,6 +90,8 @@ void CommonFactors::check() {
               "have been shifted or sorted alone. If they are right, give --trust-file",
               in_quotes(field.name)));
     }
+    // Other prices, such as limits and strikes, may well be set by one factor.
+    if (!schema_.valuation.empty() && !is_price[index]) continue;
     const auto median = changes.begin() + std::ssize(changes) / 2;
     std::ranges::nth_element(changes, median, {}, &PriceChange::factor);
     if (!is_common(changes, *median)) continue;

@@ -17,8 +17,7 @@ struct PriceChange {
 
 class CommonFactors {
  public:
-  /// Both must outlive it. It watches the prices of the schema's valuation, or else the fields named like
-  /// one.
+  /// Both must outlive it. It watches the prices of the schema's valuation, and the fields named like one.
   CommonFactors(const Schema& schema, const importer::FileRecords& file);
 
   /// For the file's record of that index.

@@ -88,6 +88,23 @@ TEST_F(ResavedFiles, PricesThatHaveLeftTheirRowsAreRefused) {
   EXPECT_EQ(load(closes), std::nullopt);
 }
 
+TEST(SlippedBids, AreRefusedThoughTheRulesNameAnotherPrice) {
+  Schema schema = TestFeed::old_schema();
+  schema.valuation = R"({"price":["close"]})";
+  TestFeed feed(with_drop_mark(schema));
+  feed.declare(R"(name = "main"
+      key = { columns = ["Symbol"] }
+      columns = [{ header = "Symbol" }, { header = "Bid", field = "bid" }])");
+  const auto load = [&](int slip) {
+    std::string text = "Symbol,Bid\n";
+    for (int row = 0; row < 60; ++row)
+      text += fmt::format("K{},{}\n", row, 500 + (row + slip) * (row + slip) * 7919 % 30'011);
+    return objection_to([&] { feed.load(text); });
+  };
+  ASSERT_EQ(load(0), std::nullopt);
+  EXPECT_EQ(load(1), Objection::kUnsteady);
+}
+
 TEST_F(ResavedFiles, AChainOfOptionsMayMoveByAStrike) {
   const auto chain = [](int strikes) {
     std::string text = "Symbol,Close\n";
