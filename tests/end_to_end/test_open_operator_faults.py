@@ -20,6 +20,8 @@ from test_upkeep_faults import command
 
 # A split lasts for as long as these packets are dropped, as one of a large market would.
 NEW_GROUP = "ip daddr 239.255.78.1"
+# Otherwise a command can take 5 s to see that the servers have restarted, and fails on a dead connection.
+ALERT = ["env", "GRPC_CLIENT_CHANNEL_BACKUP_POLL_INTERVAL_MS=10"]
 
 
 def restore_beside_a_limited_seat(feed, backup, folder):
@@ -297,8 +299,7 @@ def test_a_slow_recovery_discards_no_write_of_a_feed_that_has_gone_on(make_feed,
     word = "--accept-loss-after", str(offered_version(survivor)), "--no-login", "--confirm-numbers"
     feed.start_around(survivor)
     os.mkfifo(pipe := tmp_path / "seats")
-    alert = ["env", "GRPC_CLIENT_CHANNEL_BACKUP_POLL_INTERVAL_MS=10"]
-    recovery = [*alert, KESTREL, "recover", *word, "--seats", pipe, "--config", survivor.config]
+    recovery = [*ALERT, KESTREL, "recover", *word, "--seats", pipe, "--config", survivor.config]
     with subprocess.Popen(recovery, stderr=subprocess.PIPE, text=True) as slow:
         with pipe.open("w") as slow_list:
             command(lost[0], "restore", tmp_path / "backup", "--confirm-off", "s1", "--seats", listed)
@@ -308,7 +309,7 @@ def test_a_slow_recovery_discards_no_write_of_a_feed_that_has_gone_on(make_feed,
     assert lost[0].redis().hget("K0001", "volume") == "7"
 
 
-def test_the_slower_of_two_reunions_discards_no_write(make_feed, tmp_path):
+def ready_to_reunite(make_feed, tmp_path):
     feed = make_feed("--encrypted", "--sites", "A,A,B", servers=3)
     (*lost, survivor), listed = feed.servers, write_list(tmp_path, {1: "*"})
     for server in lost:
@@ -317,11 +318,28 @@ def test_the_slower_of_two_reunions_discards_no_write(make_feed, tmp_path):
     for server in lost:
         shutil.rmtree(server.data)
     feed.start_around(survivor)
+    return feed, survivor, listed
+
+
+def test_the_slower_of_two_reunions_does_not_stop_the_feed(make_feed, tmp_path):
+    feed, survivor, listed = ready_to_reunite(make_feed, tmp_path)
+    os.mkfifo(pipe := tmp_path / "seats")
+    reunion = [*ALERT, KESTREL, "reunite", "--seats", pipe, "--config", survivor.config]
+    with subprocess.Popen(reunion, stderr=subprocess.PIPE, text=True) as slow:
+        with pipe.open("w") as slow_list:
+            shutil.copy(listed, tmp_path / "again").replace(pipe)
+            command(survivor, "reunite")
+            feed.wait_until_healthy()
+            slow_list.write(listed.read_text())
+        assert "has begun a later history meanwhile" in slow.communicate()[1]
+    feed.wait_until_healthy()
+
+
+def test_the_slower_of_two_reunions_discards_no_write(make_feed, tmp_path):
+    feed, survivor, listed = ready_to_reunite(make_feed, tmp_path)
     # It reads the list before it stops the log, and again afterwards.
     os.mkfifo(pipe := tmp_path / "seats")
-    # Otherwise it can take 5 s to see that the servers have restarted, and fails on a dead connection.
-    alert = ["env", "GRPC_CLIENT_CHANNEL_BACKUP_POLL_INTERVAL_MS=10"]
-    with subprocess.Popen([*alert, KESTREL, "reunite", "--seats", pipe, "--config", survivor.config]):
+    with subprocess.Popen([*ALERT, KESTREL, "reunite", "--seats", pipe, "--config", survivor.config]):
         with pipe.open("w") as first_list:
             pipe.unlink()
             os.mkfifo(pipe)

@@ -147,6 +147,7 @@ SettledState Restoration::stop_and_salvage(Past past, const OperatorsWord& word)
   // A running log may be unreadable for a moment, and the servers are asked for what it holds anyway.
   std::optional<checkpoint::Checkpoint> trial = disk_state(config_);
   std::ignore = settle(trial ? std::move(*trial) : replay(config_, std::nullopt).state, past, word);
+  require_no_later_history();
   for (const std::size_t server : answering_) links_.value().stand_down(server);
   for (const std::size_t server : answering_) {
     const auto has_read_its_disk = [&] {
@@ -160,6 +161,19 @@ SettledState Restoration::stop_and_salvage(Past past, const OperatorsWord& word)
   }
   is_reunion_ = off_.none();
   return settle(salvage_stopped(), past, word);
+}
+
+/// Another command may have begun one while this one read the disk, and that log must not be stopped.
+void Restoration::require_no_later_history() {
+  Lineage known = 0;
+  for (const std::size_t server : answering_) known = std::max(known, statuses_[server]->lineage);
+  for (const std::size_t server : answering_) {
+    const std::optional<cluster::MemberStatus> now = links_.value().ask(server, cluster::kSilenceTimeout);
+    if (!now || now->lineage <= known) continue;
+    throw InputError(
+        config_.servers[server].name +
+        " has begun a later history meanwhile, so nothing has been changed: see `kestrel status`");
+  }
 }
 
 checkpoint::Checkpoint Restoration::salvage_stopped() {

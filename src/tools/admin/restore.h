@@ -54,6 +54,7 @@ class Restoration {
   [[nodiscard]] Lineage highest_known(std::uint32_t key_serial);
   void stage(const checkpoint::Checkpoint& state);
   void require_unmoved();
+  void require_no_later_history();
   void hold_further_changes() const;
   void require_good_certificates(cluster::Serials revoked) const;
   void require_key_everywhere(std::uint32_t current) const;
