@@ -1,4 +1,4 @@
-"""What a backup gives away, and what a restore cannot know once every disk is lost."""
+"""What a backup gives away, and what a restore or a rebuild forgets."""
 
 import contextlib
 import tomllib
@@ -67,6 +67,16 @@ def test_a_feed_takes_no_write_once_a_server_that_its_restore_overlooked_answers
         with contextlib.suppress(redis.ResponseError):
             first.redis().hset("K0001", "volume", 1)
             pytest.fail("it takes a write")
+
+
+@known_fault("a rebuild writes each bundle's heading afresh")
+def test_a_rebuild_keeps_the_witnesses_of_the_bundles_beside_its_root_key(make_feed):
+    first = make_feed(start=False)
+    with first.servers[0].config.open("a") as settings:
+        settings.write('\n[[witnesses]]\nname = "east"\naddress = "127.0.0.1:7843"\n')
+    (rebuilt,) = make_feed("--root", first.folder / "root.key", start=False).servers
+    if "witnesses" not in tomllib.loads(rebuilt.config.read_text()):
+        pytest.fail("it has none")
 
 
 @known_fault("the servers need that secret, and a backup is not encrypted")
