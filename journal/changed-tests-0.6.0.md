@@ -30,6 +30,7 @@ The model that changed these wrote this table, so it needs a second reader.
 | `test_five_start_with_two_empty_disks` | f55ea7da had an operator run `replace`. | The old demand is back as an expected failure, since [the wait prevents a loss](bugs/five-wait-beside-empty-disks.md). All five now stop together, so that the two always vote. The audit's `five` still runs `replace`. |
 | `DiskRule.TwoOfFiveMayBeLostUnlessTheyWereAQuorum` | f55ea7da excused the two that it had emptied. | Five of its six old cases are the expected failure `DiskRule.FiveGoOnUnaskedWithTwoEmptyDisksThatWereNoQuorum`. The sixth passes in `DiskRule.ThreeOfFiveWaitIfAnOldCopyAmongThemCouldHideAWrite`. |
 | One current disk beside two old ones | f55ea7da made it recover, and dropped the check of receipts. | A recovery ends every run, so a batch that is sent again must get `NORUN` from each server. `test_a_current_disk_beside_old_ones_keeps_every_write_and_receipt` has the old check. It passes with one old disk, and is an expected failure with two. |
+| `test_old_logs_do_not_go_on_once_a_later_lineage_has_been_heard` | It was not, but it brought one current disk back beside two old ones. Since f55ea7da it passed only if those two had yet to note a later version, and it failed under the sanitizers. | They now always note one. It passes with two disks brought back, and the old demand is an expected failure. |
 | `test_a_rebuild_with_the_first_servers_lets_no_removed_one_back_in` | e4382120 matched only "no longer". | It matches the refusal by serial. `test_a_new_certificate_for_a_removed_servers_host_takes_no_backup` matches the one by host. |
 | `test_a_removed_server_is_told_apart_from_another_on_its_host` | Since 7cedf978, `create` writes the file that it waits for. | A second case deletes that file first, so the server must note its own certificate. Both match the refusal by serial. |
 

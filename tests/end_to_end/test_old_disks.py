@@ -216,17 +216,24 @@ def put_back_copies_from_before_some_writes(make_feed, tmp_path, copies):
     return feed, writer
 
 
+def start_unasked(feed):
+    def waits():
+        return any("hold old copies" in log_of(server) for server in feed.servers)
+
+    for server in feed.servers:
+        if not server.running():
+            server.start()
+    if wait_until(lambda: waits() and "waits" or feed.healthy(), "their verdict") == "waits":
+        pytest.fail("they wait for an operator")
+
+
 TWO_OLD_OF_THREE = known_fault("the two may have held a later write, so the feed waits")
 
 
 @pytest.mark.parametrize("copies", [1, pytest.param(2, marks=TWO_OLD_OF_THREE)])
 def test_a_current_disk_beside_old_ones_keeps_every_write_and_receipt(make_feed, tmp_path, copies):
     feed, writer = put_back_copies_from_before_some_writes(make_feed, tmp_path, copies)
-    for server in feed.servers:
-        server.start()
-    wait_until(lambda: "hold old copies" in log_of(feed.servers[-1]) or feed.healthy(), "its verdict")
-    if "hold old copies" in log_of(feed.servers[-1]):
-        pytest.fail("they wait for an operator")
+    start_unasked(feed)
     for server in feed.servers:
         writer.check(server)
 
@@ -271,22 +278,30 @@ def test_old_logs_do_not_go_on_while_a_checkpoint_holds_later_writes(make_feed, 
     assert feed.start().redis().hget("K0001", "bid") == "2.00"
 
 
-def test_old_logs_do_not_go_on_once_a_later_lineage_has_been_heard(make_feed, tmp_path):
+@pytest.mark.parametrize("returned", [2, pytest.param(1, marks=TWO_OLD_OF_THREE)])
+def test_old_logs_do_not_go_on_once_a_later_lineage_has_been_heard(make_feed, tmp_path, returned):
     feed = make_feed(servers=3)
     first = feed.servers[0]
     feed.kill()
     for server in feed.servers:
         copy(server.data / "log", tmp_path / server.name)
     feed.start().redis().hset("K0001", "bid", "2.00")
+    for server in feed.servers[1:]:  # A server notes what it holds before it is ready.
+        server.kill()
+        feed.start()
+    assert first.redis().hget("K0001", "bid") == "2.00"
     feed.kill()
-    copy(first.data / "log", tmp_path / "current")
     for server in feed.servers:
+        copy(server.data / "log", tmp_path / f"current {server.name}")
         copy(tmp_path / server.name, server.data / "log")
+    for server in feed.servers:
         server.start()
     wait_until(lambda: "heard a later lineage" in log_of(first), "the advice")
-    first.kill()
-    copy(tmp_path / "current", first.data / "log")
-    assert feed.start().redis().hget("K0001", "bid") == "2.00"
+    for server in feed.servers[:returned]:
+        server.kill()
+        copy(tmp_path / f"current {server.name}", server.data / "log")
+    start_unasked(feed)
+    assert feed.redis().hget("K0001", "bid") == "2.00"
 
 
 def test_a_restore_that_was_given_up_discards_no_later_writes(make_feed, tmp_path):
