@@ -16,5 +16,6 @@
 **Cost.** An older layout asks once more about a name that is unlike the feed's, and about an alias into another currency. A watch reads its file again when the names come.
 
 **What is left.** No total waits for a name that was confirmed. So with `--no-names`, and in a watch until the names have aired, a ticker that has passed to another company goes unnoticed.
+`Names.AlsoBeforeTheyHaveAired` is its expected failure.
 
 **Tests.** `SavedAlias.*`, `AccountNumbers.*`, `CellUnits.*`, `Names.AreAskedAboutAgainOnceTheFeedsIsAnother`, `Factors.AreNotAppliedOnTopOfMultipliersThatTheFeedGains` and `ConfirmedMark.*`.

@@ -256,12 +256,19 @@ TEST(Names, AreAskedAboutAgainOnceTheFeedsIsAnother) {
   const std::string start = "Ticker,Company,Shares / JPM,JPMorgan Chase,";
   ASSERT_EQ(desk.confirm(start + "10"), "2000 USD");
   desk.feed += " name";
-  desk.names_have_aired = false;
-  EXPECT_EQ(desk.value(start + "10"), "2000 USD");
-  desk.names_have_aired = true;
   EXPECT_EQ(desk.value(start + "10"), "unconfirmed 2000 USD");
   ASSERT_EQ(desk.confirm(start + "10"), "2000 USD");
   EXPECT_EQ(desk.value(start + "20"), "4000 USD");
+}
+
+TEST(Names, AlsoBeforeTheyHaveAired) {
+  Desk desk;
+  const std::string text = "Ticker,Company,Shares / JPM,JPMorgan Chase,10";
+  ASSERT_EQ(desk.confirm(text), "2000 USD");
+  desk.feed += " name";
+  desk.names_have_aired = false;
+  const std::string total = desk.value(text);
+  expect_failure("it is complete", [&] { EXPECT_EQ(total, "unconfirmed 2000 USD") << "it is complete"; });
 }
 
 TEST(Factors, AreNotAppliedOnTopOfMultipliersThatTheFeedGains) {
