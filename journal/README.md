@@ -177,6 +177,11 @@ A file stays under the first heading if it left anything open, though later work
 
 ### Open, wholly or in part
 
+- [The slower of two `reunite` commands stopped the reunited feed](bugs/slower-reunion-stops-the-feed.md)
+- [Watches that only just fit the cache fall back to collecting](bugs/watches-in-a-tight-cache.md)
+- [Servers started from a log that they knew to be outdated](bugs/start-from-an-outdated-log.md)
+- [A rebuild drops the witnesses](bugs/rebuild-drops-witnesses.md)
+- [A valuation or a Python answer can return after another program's of a later version](bugs/overtaken-by-another-program.md)
 - [A confirmed choice gave a wrong total once the file or the feed had changed](bugs/later-holdings-under-earlier-choices.md)
 - [A second program took a program's deleted state folder](bugs/second-program-takes-a-deleted-folder.md)
 - [After the loss of every disk, a restore forgets what followed its backup](bugs/restore-forgets-what-followed-its-backup.md)
@@ -333,6 +338,7 @@ A file stays under the first heading if it left anything open, though later work
 
 ### Mended
 
+- [A column of bids that had slipped by a row was loaded](bugs/slipped-bids-beside-rules.md)
 - [A bundle that changed no address was never revoked](bugs/unchanged-list-noted-no-certificate.md)
 - [A sound batch was refused for a length that its record no longer had](bugs/sound-batch-refused-for-length.md)
 - [A slow `recover` discarded the writes of a feed that had gone on](bugs/slow-recovery-discards-writes.md)
@@ -792,7 +798,6 @@ A file stays under the first heading if it left anything open, though later work
 - [Two starts from copies of one disk can draw the same lineage](bugs/031-same-lineage-twice.md)
 - [An abandoned site of three servers took the feed back](bugs/abandoned-site-took-feed.md)
 - [A restart of all servers makes every terminal reload](bugs/reload-after-a-restart-of-all.md)
-- [Servers started from a log that they knew to be outdated](bugs/start-from-an-outdated-log.md)
 - [A restore that was given up won at a later restart of all](bugs/given-up-restore-won-later.md)
 - [A given-up restore of another site's backup won at the next start of all](bugs/given-up-restore-from-another-site.md)
 - [gRPC's waits followed the wall clock](bugs/rpc-waits-on-the-wall-clock.md)
