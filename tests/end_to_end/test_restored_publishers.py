@@ -82,6 +82,22 @@ def test_a_rebuilt_feed_has_the_same_publishers(make_feed, tmp_path):
         assert "has been revoked" in publisher(rebuilt, "add", "again", *revoked, check=False).stderr
 
 
+def test_a_rebuild_with_no_bundle_beside_its_key_keeps_the_listed_revocations(make_feed, tmp_path):
+    feed = make_feed(*TWO_PUBLISHERS)
+    publisher(feed, "remove", "gone")
+    command = rebuild_command(feed, tmp_path)
+    feed.kill()
+    feed.servers[0].bundle.rename(tmp_path / "far away")
+    kestrel(*command)
+    rebuilt = Feed(tmp_path / "rebuilt")
+    try:
+        revoked = "--credential-file", feed.folder / "gone.credential"
+        assert "has been revoked" in publisher(rebuilt.start(), "add", "again", *revoked, check=False).stderr
+    finally:
+        rebuilt.kill()
+        (tmp_path / "far away").rename(feed.servers[0].bundle)
+
+
 def test_a_rebuilt_feed_names_a_dead_stream_for_all_that_it_wrote(make_feed, tmp_path):
     feed = make_feed("--publisher", "kept")
     publisher(feed, "set", "kept", "--key-prefixes", "K")
