@@ -12,4 +12,4 @@ A checker spends at most 5,000 failed checks a second.
 **Cost.** Up to five packets of memory for each flow. A true seal looks like a false one until it is checked, so a flood beyond that rate loses true ones too.
 Two forged sums among five can still lose a block that lacks a seal. Neither makes an answer wrong.
 
-**Tests.** `Seals.AreMendedThoughASumIsForged` and `Seals.ThatAreForgedCostABoundedNumberOfChecks`.
+**Tests.** `Seals.AreMendedThoughASumIsForged` and `Seals.ThatAreForgedCostABoundedNumberOfChecks`. `Seals.AreMendedThoughTwoSumsAreForged` is a strict expected failure.

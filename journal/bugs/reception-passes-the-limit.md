@@ -1,10 +1,23 @@
-# What is arriving can take a cache past its limit (open)
+# What is arriving could take a cache past its limit
 
-**Found by** fresh seeds of the simulation.
+**Found by** fresh seeds of the simulation, on b167de86. Seeds shift with the air, so each was replayed on 5948fe3c too.
 
-| Seed | How it showed | Cause, by a model developer's trace |
-|---|---|---|
-| 40203 | A cache of 151,775 bytes, which is less than a terminal's file may set, held 195,554. | In a spell of late flows, the bulk decoders still hold 153 KB after they have been shrunk. |
-| 40303 | A cache of 4.46 MB with 16 channels held 23 KB too much. | `HeardChannels::fit` stops while one channel is over its share, though the others could shed some of their reception. |
+| Seed | On b167de86 | On 5948fe3c | Now |
+|---|---|---|---|
+| 40203 | A cache of 151,775 bytes, which is less than a terminal's file may set, held 195,554. | The same | It passes. |
+| 40303 | A cache of 4.46 MB with 16 channels held 23 KB too much. | It held 10 KB too much. | It passes. |
+| 45294 | A cache of 3,854,927 bytes held 3,914,657, where the checker allows 3,910,018. | It passes. | It was not traced, so it may be a third cause. |
 
-**No fix was tried,** for lack of time. Only the seeds show it.
+**Causes.** In 40203 the manifests came late, so two streams had sums but none of their newest rows. A full cache gave up only the equations before the last row that had come,
+and 137 KB of later ones stayed.
+
+In 40303 one channel held a report of 265 KB. Its share counted that among the reports that can go, which the latest cannot. The other channels were within their own shares, so none gave anything up.
+
+**Fixes.** A full cache also gives up a stream's newest equations once they pass 32 KB. When a round of sharing frees nothing, the channels that are within their shares give up the excess,
+the largest first. Each keeps its models and 144,000 bytes.
+
+**What failed on the way.** Counting the arriving report as fixed made seed 40303 pass. But a report stays in the ring after it is applied, and a scripted cache of 1.2 MB was then still up to 93 KB over.
+
+**Cost.** While one channel holds such a report, the others may give up the repair of lost pages, which then wait for their next turn.
+
+**Tests.** `BulkDecoder.GivesUpEquationsThatPileUpInAFullCacheThoughTheirRowsAreTheNewest` and `ChannelMemory.OfTheOthersMakesWayForALargeReport`.

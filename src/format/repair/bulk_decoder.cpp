@@ -256,6 +256,8 @@ void BulkDecoder::stop_running_beyond(std::size_t bytes) {
 void BulkDecoder::forget_the_past() {
   stop_running_beyond(0);
   give_up_before(arrived_);
+  // Sums can go on coming where no row does, and their equations then lie beyond the last row that has.
+  if (equation_bytes() > wire::kLargeFrameBytes) systems_.clear();
   rows_.advance(given_up_, given_up_, rows_.end());
   rows_.forget_the_past();
 }

@@ -46,6 +46,18 @@ TEST(BulkRows, CountsNoneMissingInARangeThatEndsBeforeItStarts) {
   EXPECT_EQ(rows.missing(), 799);
 }
 
+TEST(BulkDecoder, GivesUpEquationsThatPileUpInAFullCacheThoughTheirRowsAreTheNewest) {
+  constexpr wire::BulkWindow kWindow{.reach = 32, .spacing = 8, .sums = 8};
+  const RecallPage no_cache;
+  BulkDecoder decoder(9000, 0, false);
+  decoder.follow(kWindow, 8, {.copies = SIZE_MAX}, no_cache);
+  for (std::uint8_t number = 1; number < 8; ++number)
+    decoder.take_sum(Sum(kWindow, 8, number), Bytes(9000), 0, {[](ByteView) {}, no_cache});
+  ASSERT_GT(decoder.solving_bytes(), 60'000);
+  decoder.forget_the_past();
+  EXPECT_EQ(decoder.solving_bytes(), 0);
+}
+
 /// Each row is one frame. Row 2 is lost, and then comes a sum that is signed, but may not be of the rows that
 /// the decoder takes it for. A fault in either end's bookkeeping looks just so.
 class SolvedRow : public testing::Test {

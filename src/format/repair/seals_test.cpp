@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "expected_failure.h"
 #include "format/repair/air_receiver.h"
 
 namespace kestrel::repair {
@@ -252,6 +253,26 @@ TEST_F(Seals, AreMendedThoughASumIsForged) {
       EXPECT_EQ(hear(heard).size(), 1) << forged << ' ' << place;
     }
   }
+}
+
+TEST_F(Seals, AreMendedThoughTwoSumsAreForged) {
+  const Air air = with_sums(writer.write(kLabel, noise(3000)), 4);
+  ASSERT_EQ(air.size(), 7);
+  hear(Air{air[0], altered(air[3]), altered(air[4]), air[5], air[6]});
+  expect_failure("is lost", [&] { EXPECT_EQ(given.size(), 1) << "the block is lost"; });
+}
+
+TEST_F(Seals, AreMendedThoughALaterBlocksSumComesBetweenTheirOwnAndThem) {
+  hear(writer.write(kLabel, {}));
+  const auto is_mended_past = [&](int later_blocks) {
+    const Air air = with_sums(writer.write(kLabel, noise(6000)), 1);
+    hear(std::span(air).last(1));
+    for (; later_blocks > 0; --later_blocks)
+      hear(Air{with_sums(writer.write(kLabel, noise(6000)), 1).back()});
+    return hear(std::span(air).subspan(1, air.size() - 2)).size() == 1;
+  };
+  EXPECT_TRUE(is_mended_past(2));
+  expect_failure("is lost", [&] { EXPECT_TRUE(is_mended_past(3)) << "the block is lost"; });
 }
 
 TEST_F(Seals, ThatAreForgedCostABoundedNumberOfChecks) {

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "expected_failure.h"
 #include "format/repair/air_receiver.h"
 
 namespace kestrel::broadcast {
@@ -364,6 +365,21 @@ TEST_F(Bulk, AnEarlierManifestThatEndsAfterTheFirstGivesNoWrongFrame) {
   for (const std::size_t place : {2, 0, 2}) hear(manifests[place]);
   send(20s, 0.02);
   EXPECT_GT(receiver.counters().rows_recovered, 450);
+}
+
+TEST_F(Bulk, MendsRowsThatAreLostJustBeforeItRunsDry) {
+  const auto lost_for_good = [&](Duration goes_on) {
+    const std::size_t first = arrivals.size();
+    send(13s);
+    send(100ms, [&](const Bytes& packet) {
+      if (flow_of(packet) != wire::Flow::kBulk) hear(packet);
+    });
+    send(goes_on);
+    return missing(first);
+  };
+  EXPECT_EQ(lost_for_good(13s), 0);
+  const std::size_t lost = lost_for_good(0s);
+  expect_failure("stay lost", [&] { EXPECT_EQ(lost, 0) << "they stay lost"; });
 }
 
 TEST_F(Bulk, GivesWholeFramesInAnyWeatherWithinItsMemory) {

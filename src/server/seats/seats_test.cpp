@@ -385,6 +385,21 @@ TEST_F(Seats, TakeNoNoticeOfReplayedOrForgedFrames) {
   run(3s, {{1, kBoth}});
 }
 
+TEST_F(Seats, AreNotNamedToADishWithNoFile) {
+  constexpr Seat kSeat = 123'457;
+  grant({{kSeat, kCheap}});
+  run(3s);
+  const auto names_it = [&](const Bytes& datagram) {
+    const wire::Seal seal = wire::read_seal(kFeed, wire::peek_packet(datagram).value()).value();
+    return std::ranges::any_of(
+        cipher::read_key_frame(seal.payload).value().wraps, [&](const cipher::Wrap& wrap) {
+          return wrap.place == cipher::Subtree{kSeat}.place() && wrap.detail == kCheap.bits();
+        });
+  };
+  const bool is_named = std::ranges::any_of(recording_, names_it);
+  expect_failure("in clear", [&] { EXPECT_FALSE(is_named) << "its number and channels are in clear"; });
+}
+
 TEST_F(Seats, ReadNothingFromBeforeTheirGrant) {
   grant({{1, kBoth}, {3, kCheap}, {4, kBoth}});
   run(25s);

@@ -229,6 +229,17 @@ TEST_F(Channels, AScanGoesThroughThemInKeyOrderAtEveryLimit) {
   EXPECT_TRUE(read({.prefix = "", .limit = 700}, 1s));
 }
 
+TEST_F(Channels, OneThatLeavesTheAirWhileOthersGoOnIsNotBlamedOnTheServersOrTheLink) {
+  hear_only({2});
+  ASSERT_TRUE(read({.keys = {key('D', 0)}})) << pending.reason;
+  carriers[2].loss = 1;
+  run(20s);
+  ASSERT_FALSE(read({.keys = {key('D', 0)}}, 0s));
+  expect_failure("have stopped", [&] {
+    EXPECT_EQ(pending.reason.find("the servers have stopped"), std::string::npos) << pending.reason;
+  });
+}
+
 TEST_F(Channels, AScanNamesEachRunThatItLeavesOutOnce) {
   hear_only({0});
   for (const std::size_t limit : {70, 300, 1000}) {
@@ -374,6 +385,24 @@ TEST(ChannelMemory, HoldsThePricesOfAllWithinOneLimit) {
   EXPECT_TRUE(rig.read(query, 0s)) << rig.pending.reason;
   query.fields.reset();
   EXPECT_TRUE(rig.read(query, 60s)) << rig.pending.reason;
+}
+
+TEST(ChannelMemory, OfTheOthersMakesWayForALargeReport) {
+  ChannelRig rig(4000, 150);
+  rig.settings.cache_bytes = 1'200'000;
+  rig.power_on();
+  // Their equations for lost pages then take much of the cache.
+  rig.carriers[0].loss = rig.carriers[2].loss = 0.08;
+  rig.run(30s);
+  std::mt19937_64 random{1};  // NOLINT(cert-*): tests must repeat
+  std::vector<Command> commands;
+  for (std::size_t number = 0; number < 1500; ++number)
+    commands.push_back({Command::Kind::kSet, ChannelRig::key('B', number), {{kName, noise(random, 255)}}});
+  rig.commit(commands);
+  for (int step = 0; step < 1000; ++step, rig.run(5ms))
+    ASSERT_LE(rig.status().cache_bytes, rig.settings.cache_bytes);
+  EXPECT_TRUE(rig.read({.keys = {ChannelRig::key('A', 9), ChannelRig::key('B', 9)}}, 60s))
+      << rig.pending.reason;
 }
 
 }  // namespace

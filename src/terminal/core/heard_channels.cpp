@@ -1,5 +1,7 @@
 #include "terminal/core/heard_channels.h"
 
+#include <map>
+
 #include "base/record/assert.h"
 
 namespace kestrel::core {
@@ -9,6 +11,22 @@ namespace {
 constexpr std::size_t kHeldReportsDivisor = 4;
 constexpr Duration kLatelyRead = std::chrono::minutes(1);
 constexpr Duration kMovesInterval = std::chrono::milliseconds(500);
+
+/// A channel's latest reports cannot go, however far they take it past its share. So those that are within
+/// theirs give up the excess, the largest first, but each keeps its models and its least room.
+void make_up_for(std::size_t excess, std::list<HeardChannel>& channels, Instant now) {
+  std::multimap<std::size_t, HeardChannel*, std::greater<>> by_bytes;
+  for (HeardChannel& channel : channels) by_bytes.emplace(channel.memory_bytes(), &channel);
+  for (const auto& [bytes, channel] : by_bytes) {
+    Tuner& tuner = channel->tuner();
+    if (tuner.cache() == nullptr || bytes > tuner.share()) continue;
+    const std::size_t least = kLeastRoom + tuner.cache()->reader().memory_bytes();
+    if (excess == 0 || bytes <= least) continue;
+    tuner.set_share(bytes - std::min(excess, bytes - least));
+    channel->fit(now);
+    excess -= std::min(excess, bytes - std::min(bytes, channel->memory_bytes()));
+  }
+}
 
 }  // namespace
 
@@ -226,7 +244,9 @@ void HeardChannels::fit(Instant now) {
     if (tuners_.size() == 1) return;
     // A channel that cannot come within its share leaves less for the others in the next round.
     const std::size_t bytes = memory_bytes();
-    if (bytes <= feed_.settings().cache_bytes || bytes >= std::exchange(before, bytes)) return;
+    if (bytes <= feed_.settings().cache_bytes) return;
+    if (bytes >= std::exchange(before, bytes))
+      return make_up_for(bytes - feed_.settings().cache_bytes, channels_, now);
   }
 }
 
