@@ -332,7 +332,8 @@ struct Broadcaster::Parts {
   }
 
   std::optional<Bytes> take_packet(Instant now, bool with_pages) {
-    const bool owed = bulk_owed >= static_cast<double>(settings.max_packet_bytes);
+    const bool owed =
+        bulk_owed >= static_cast<double>(settings.max_packet_bytes) && !reports->nears_silence(now);
     if (std::optional<Bytes> packet = owed ? std::nullopt : take_report_packet(now)) return packet;
     if (!owed && !with_pages) return std::nullopt;
     bulk_owed = std::max(0.0, bulk_owed - static_cast<double>(settings.max_packet_bytes));

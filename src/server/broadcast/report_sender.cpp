@@ -80,6 +80,11 @@ std::size_t ReportSender::backlog_bytes() const {
   return unsent_bytes() + unsealed_versions() * kSections.size() * kFrameHeadingBytes;
 }
 
+bool ReportSender::nears_silence(Instant now) const {
+  // A block's rows are news too.
+  return queued_.empty() && last_row_counts_ == BySection<std::size_t>{} && now - sealed_ > kLongestHold;
+}
+
 void ReportSender::write_rows(wire::ReportFrame frame, ByteView record, Draft& draft) {
   frame.rows = {static_cast<std::uint32_t>(std::exchange(frame.bytes, {}).size()),
                 maker_.next_id(wire::Flow::kReportRows).number};

@@ -42,6 +42,8 @@ class ReportSender {
   [[nodiscard]] Version sent() const { return queued_.empty() ? next_.version - 1 : before_block_; }
   /// What is still to be sent, with the frames that will carry it.
   [[nodiscard]] std::size_t backlog_bytes() const;
+  /// Its last news is so old that terminals might call it silent if a page went before the next block.
+  [[nodiscard]] bool nears_silence(Instant now) const;
 
  private:
   struct Place {
