@@ -173,11 +173,19 @@ def test_three_of_five_that_restart_first_go_on_when_the_lost_two_are_replaced(m
     check_goes_on(kept, lineage, 16, new_lineage=True)
 
 
+def cut_the_power(feed):
+    """On a busy machine, one server's end can take so long that the others would remove it."""
+    for server in filter(lambda each: each.running(), feed.servers):
+        server.signal(signal.SIGKILL)
+    for server in feed.servers:
+        server.process.wait()
+
+
 def restart_five_with_two_empty_voters(make_feed):
     feed = make_feed(servers=5)
     publish(feed.servers[0], 16)
     lineage = feed.servers[0].status()["lineage"]
-    feed.kill()
+    cut_the_power(feed)
     for server in feed.servers[3:]:
         shutil.rmtree(server.data)
     restart(feed.servers)
@@ -224,7 +232,7 @@ def stop_five_of_which_one_is_long_off(make_feed):
     for volume in (15, 16):  # The second tells every disk that the removal is committed.
         publish(first, volume)
     lineage = first.status()["lineage"]
-    feed.kill()
+    cut_the_power(feed)
     return feed.servers, lineage
 
 

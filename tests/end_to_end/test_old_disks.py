@@ -280,11 +280,15 @@ def test_old_logs_do_not_go_on_while_a_checkpoint_holds_later_writes(make_feed, 
 
 @pytest.mark.parametrize("returned", [2, pytest.param(1, marks=TWO_OLD_OF_THREE)])
 def test_old_logs_do_not_go_on_once_a_later_lineage_has_been_heard(make_feed, tmp_path, returned):
+    def copy_records(source, target):
+        for part in ("log", "checkpoints"):
+            copy(source / part, target / part)
+
     feed = make_feed(servers=3)
     first = feed.servers[0]
     feed.kill()
     for server in feed.servers:
-        copy(server.data / "log", tmp_path / server.name)
+        copy_records(server.data, tmp_path / server.name)
     feed.start().redis().hset("K0001", "bid", "2.00")
     for server in feed.servers[1:]:  # A server notes what it holds before it is ready.
         server.kill()
@@ -292,14 +296,14 @@ def test_old_logs_do_not_go_on_once_a_later_lineage_has_been_heard(make_feed, tm
     assert first.redis().hget("K0001", "bid") == "2.00"
     feed.kill()
     for server in feed.servers:
-        copy(server.data / "log", tmp_path / f"current {server.name}")
-        copy(tmp_path / server.name, server.data / "log")
+        copy_records(server.data, tmp_path / f"current {server.name}")
+        copy_records(tmp_path / server.name, server.data)
     for server in feed.servers:
         server.start()
     wait_until(lambda: "heard a later lineage" in log_of(first), "the advice")
     for server in feed.servers[:returned]:
         server.kill()
-        copy(tmp_path / f"current {server.name}", server.data / "log")
+        copy_records(tmp_path / f"current {server.name}", server.data)
     start_unasked(feed)
     assert feed.redis().hget("K0001", "bid") == "2.00"
 
