@@ -15,6 +15,9 @@ On real servers of b167de86, which has no such wait, that story lost an acknowle
 **Cost.** In the harmless case the operator must run `kestrel replace`. A seed beside two empty disks also waits if it was cut short before either had promised.
 A generation that 0.5.0 began has no note, so a feed that grows by its settings may wait, unless all its servers have restarted together since the upgrade.
 
+**Left.** A model tester found that five also wait beside one empty disk and one that is known to be an old copy. P6 allows only one old disk, so that wait may be needless.
+The status does not say which disk is old. `kestrel replace` of those two brought the feed back with every write. No fix was tried, and that case has no test.
+
 **Not done.** The model has neither the note nor the rule for later promises, and its search with an old copy has no operator.
 
 **Tests.** `test_an_empty_disk_a_copy_and_a_silent_server_of_five_hide_no_write`, `test_four_of_five_with_an_empty_disk_go_on_by_the_command_that_they_name`,
