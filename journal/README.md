@@ -177,6 +177,10 @@ A file stays under the first heading if it left anything open, though later work
 
 ### Open, wholly or in part
 
+- [Two seeds fail through faults of the simulation](bugs/two-seeds-that-blame-the-terminal.md)
+- [Anybody with a dish sees each seat's number and channels](bugs/seats-are-named-in-clear.md)
+- [Repair misses two rare kinds of loss](bugs/repair-that-misses-rare-losses.md)
+- [A channel that has left the air is blamed on the servers](bugs/missing-channel-blamed-on-the-servers.md)
 - [The slower of two `reunite` commands stopped the reunited feed](bugs/slower-reunion-stops-the-feed.md)
 - [Watches that only just fit the cache fall back to collecting](bugs/watches-in-a-tight-cache.md)
 - [Servers started from a log that they knew to be outdated](bugs/start-from-an-outdated-log.md)
@@ -197,7 +201,6 @@ A file stays under the first heading if it left anything open, though later work
 - [On slow disks, one large batch deposed every broadcaster](bugs/083-large-batch-on-slow-disks.md)
 - [A queue in a channel that nobody read held every answer back](bugs/unread-channel-held-answers-back.md)
 - [A snapshot cannot outlast a very long turn](bugs/turn-longer-than-a-snapshot.md)
-- [What is arriving can take a cache past its limit](bugs/reception-passes-the-limit.md)
 - [A fade aborts a snapshot where old values air only once](bugs/old-values-air-once.md)
 - [The manual contradicted itself, and some of its steps failed](bugs/manual-contradicts-itself.md)
 - [On an upgraded feed, a valuation resumes later than prices](bugs/added-mark-after-a-fade.md)
@@ -338,6 +341,8 @@ A file stays under the first heading if it left anything open, though later work
 
 ### Mended
 
+- [What is arriving could take a cache past its limit](bugs/reception-passes-the-limit.md)
+- [One page could silence a quiet channel of a slow link](bugs/page-silences-a-quiet-channel.md)
 - [A column of bids that had slipped by a row was loaded](bugs/slipped-bids-beside-rules.md)
 - [A bundle that changed no address was never revoked](bugs/unchanged-list-noted-no-certificate.md)
 - [A sound batch was refused for a length that its record no longer had](bugs/sound-batch-refused-for-length.md)
