@@ -22,10 +22,13 @@ def rebuild_command(feed, folder, more_settings=""):
 
 
 @contextmanager
-def rebuilt_from(feed, folder):
+def rebuilt_from(feed, folder, beside_bundle=True):
     command = rebuild_command(feed, folder)
     feed.kill()
+    bundle = feed.servers[0].bundle
+    kept = bundle if beside_bundle else bundle.rename(folder / "far away")
     kestrel(*command)
+    kept.rename(bundle)
     rebuilt = Feed(folder / "rebuilt")
     try:
         yield rebuilt.start()
@@ -70,40 +73,26 @@ def test_a_restore_remembers_a_stream_that_began_after_the_backup(make_feed, tmp
     assert silent_on_air(feed) == ["kept"]
 
 
-def test_a_rebuilt_feed_has_the_same_publishers(make_feed, tmp_path):
+@pytest.mark.parametrize("beside_bundle", [True, False])
+def test_a_rebuilt_feed_has_the_same_publishers(make_feed, tmp_path, beside_bundle):
     feed = make_feed(*TWO_PUBLISHERS)
     publisher(feed, "remove", "gone")
     publisher(feed, "set", "kept", "--fields", "bid", "--may-list", "false", "--silence-deadline-ms", 500)
     before = listed(feed)
-    with rebuilt_from(feed, tmp_path) as rebuilt:
+    with rebuilt_from(feed, tmp_path, beside_bundle) as rebuilt:
         assert listed(rebuilt) == before
         assert [admits(feed, rebuilt.servers[0], name) for name in ("kept", "gone")] == [True, False]
         revoked = "--credential-file", feed.folder / "gone.credential"
         assert "has been revoked" in publisher(rebuilt, "add", "again", *revoked, check=False).stderr
 
 
-def test_a_rebuild_with_no_bundle_beside_its_key_keeps_the_listed_revocations(make_feed, tmp_path):
-    feed = make_feed(*TWO_PUBLISHERS)
-    publisher(feed, "remove", "gone")
-    command = rebuild_command(feed, tmp_path)
-    feed.kill()
-    feed.servers[0].bundle.rename(tmp_path / "far away")
-    kestrel(*command)
-    rebuilt = Feed(tmp_path / "rebuilt")
-    try:
-        revoked = "--credential-file", feed.folder / "gone.credential"
-        assert "has been revoked" in publisher(rebuilt.start(), "add", "again", *revoked, check=False).stderr
-    finally:
-        rebuilt.kill()
-        (tmp_path / "far away").rename(feed.servers[0].bundle)
-
-
-def test_a_rebuilt_feed_names_a_dead_stream_for_all_that_it_wrote(make_feed, tmp_path):
+@pytest.mark.parametrize("beside_bundle", [True, False])
+def test_a_rebuilt_feed_names_a_dead_stream_for_all_that_it_wrote(make_feed, tmp_path, beside_bundle):
     feed = make_feed("--publisher", "kept")
     publisher(feed, "set", "kept", "--key-prefixes", "K")
     client(feed, feed.servers[0], "kept").hset("K0001", "bid", "2.00")
     publisher(feed, "set", "kept", "--key-prefixes", "K0002")
-    with rebuilt_from(feed, tmp_path) as rebuilt:
+    with rebuilt_from(feed, tmp_path, beside_bundle) as rebuilt:
         load_as_kept(rebuilt, feed.folder, tmp_path)
         assert [silent_on_air(rebuilt, key) for key in ("K0001", "K0002", "OTHER")] == [
             ["kept"],
