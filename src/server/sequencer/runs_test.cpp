@@ -142,6 +142,8 @@ TEST_F(Runs, APublisherThatStartsAgainUnderAStoredNameGetsNoReceipt) {
   }
   EXPECT_THAT(commit(again), ElementsAre("NORUN", "NORUN", "NORUN", "NORUN"));
   EXPECT_EQ(bid(), Value(99));
+  commit({{.commands = {store_testing::set_bid("A", 3)}}});
+  EXPECT_THAT(commit({again.back()}), ElementsAre("NORUN")) << "though the value that it sets stands";
 }
 
 TEST_F(Runs, NorDoesOneWhoseSecondBatchComesFirstOnAnotherConnection) {
