@@ -54,6 +54,20 @@ TEST(MuteBroadcaster, OneWhoseLeaseKeepsLapsingHandsOverIfItIsCutFromTheAir) {
 
 // At some of these speeds a report is missed and needs a replay. At others the reports fall ever further
 // behind.
+// The monitors hear it often enough, so only the growth of its queue gives it away in time.
+TEST(MuteBroadcaster, OneWhoseSmallReportsFallBehindHandsOverWithinTheDeadline) {
+  NoisyFeed feed({.records = 100,
+                  .record_bytes = 400,
+                  .updates_per_batch = 2,
+                  .bits_per_second = 1'000'000,
+                  .monitor_delay = 100ms});
+  feed.run(6s);
+  const std::uint64_t before = feed.exchange.takeovers();
+  feed.exchange.senders_troubles().work = 290ms;
+  feed.run(10s);
+  EXPECT_EQ(feed.exchange.takeovers(), before + 1);
+}
+
 TEST(MuteBroadcaster, OneThatSendsLessThanItCommitsHandsOver) {
   for (const Duration work : {160ms, 180ms, 230ms, 290ms}) {
     SCOPED_TRACE(seconds(work));

@@ -179,6 +179,7 @@ TEST_F(Channels, OneThatIsAheadHasAGapAsSoonAsItMissesAVersion) {
 TEST_F(Channels, OneThatTricklesWithNoQueueAtTheSenderIsSoonLeftBehind) {
   clear_skies();
   run(10200ms);  // Just past a beacon, so the next is long in coming.
+  ASSERT_TRUE(await(terminal->open(across("B")), 0s)) << "one that nobody reads is not waited for anyway";
   const core::ReadId others = terminal->open(across("AD"));
   const Instant slowed = now;
   for (Duration left = 5s; left > 0s; left -= 5ms, run(5ms)) {

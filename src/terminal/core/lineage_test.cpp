@@ -125,6 +125,8 @@ TEST(Lineage, APastTimeIsMissedAtEveryMomentOfARestartThatKeepsTheCache) {
   feed.run_until([&] { return feed.status().lineage == 21; });
   const core::PinId in_doubt = feed.pin({past});
   const core::PinId to_come = feed.pin({feed.wall()});
+  EXPECT_FALSE(feed.read({.keys = {numbered_key(0)}, .pin = in_doubt}, 0s));
+  EXPECT_EQ(feed.pending.condition, core::Condition::kAborted) << "it need not wait for a report";
   feed.drops = [](ByteView) { return false; };
   feed.run_until([&] { return feed.status().all_groups_live; });
   ASSERT_FALSE(feed.dropped_cache());
