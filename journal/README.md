@@ -155,7 +155,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [cost-of-fixes-0.4.0](cost-of-fixes-0.4.0.md) | Time the fixes beside 0.3.0. The median acknowledgement is about 5% later. | |
 | [changed-tests-0.4.0](changed-tests-0.4.0.md) | Have a second reader judge every changed test and promise. Each of six readings tightened or put back a few checks. | |
 | [changed-tests-0.5.0](changed-tests-0.5.0.md) | The same for 0.5.0. Three checks were put back, and three faults that tests had hidden are now stated. | |
-| [changed-tests-0.6.0](changed-tests-0.6.0.md) | The same for 0.6.0. Seven checks had become looser, and two promises weaker. | |
+| [changed-tests-0.6.0](changed-tests-0.6.0.md) | The same for 0.6.0. Nine looser checks were mended and eight stand. Seven changes of the manual cost users something. | |
 | [costs-of-0.5.0](costs-of-0.5.0.md) | Time the redesigns of runs, publishers, sources and restores against 0.4.0. The main number did not move. | |
 | [dependencies](dependencies.md) | Check each assumption against the library's source. | On etcd 3.5, by disk-rule |
 | [workloads](workloads.md) | Freeze workloads that do not happen to fit, so that no design learns one market's shape. | |
