@@ -9,13 +9,10 @@ A second took those from b167de86 to 489848c7, the checks that were added and th
 
 | Check | What it misses | The test that would be as strict |
 |---|---|---|
-| The end of `test_an_upgraded_feeds_names_go_on_upwards_and_never_start_again` | A repeat whose value was replaced now gets `NORUN` even under a living name, and these all were. So it passes if a restart of the servers brings an ended name back. The unit tests restart no server. | After that restart, put each value back to 1, and demand `NORUN` for the repeat and for the next unused number. |
 | `test_a_current_disk_beside_old_ones_keeps_every_write_and_receipt`, with two copies | The two now always note a later version, so the feed waits and the expected failure ends before its checks. Copies that were never noted can still start unasked beside the current disk, and no longer have a test of writes and receipts. | Leave out those restarts. Recover if the feed waits, and otherwise run `writer.check` on each server. |
 | `test_old_logs_do_not_go_on_once_a_later_lineage_has_been_heard` | It has the same new restarts, and puts checkpoints back with the logs. So old logs no longer meet the servers' own later checkpoints here. | Add a case that puts back only `log`. Accept either reason to wait, and demand the write once two disks are back. |
-| `test_two_relays_that_share_one_hosts_errors_are_both_known_to_fail` | One of its relays is now optional, and the other's failure alone stops publishing. It still demands the old words in the status, but no test on real servers lets only optional relays fail. | Make both optional, and demand the same refusals. |
 | `publisher_rig.admits` | It asks again for up to 120 s while a server "cannot vouch", so a healthy server may put its verdict off needlessly. It hides no wrong admission. | Ask again only where a test has just stopped, paused or restarted a server. |
 | `TlsOverDatedSocket.*` | They use real sessions, which is stricter. But the test that they replace also split the alert after its first byte, and demanded `closed()` after each byte that was read. | Send the alert's first byte alone, and demand an open connection. Send the rest, and demand a closed one after each `read_byte()`. |
-| `Channels.NeverMixVersionsThroughSeparateLosses` | It needs its share of answers in 30 s, where it had 90, but it looks for mixed versions for a third as long. | Demand that share after 30 s, and again over all 90. |
 | The harness's `vouching`, and the audit's `--clear-air` | They answer any demand to vouch. `test_a_restore_of_a_running_feed_needs_nobody_to_vouch` now catches a needless one, but only in that restore. | Use the plain command wherever a test's servers still know the feed's past. |
 
 ## Looser checks that were mended
@@ -31,6 +28,14 @@ A second took those from b167de86 to 489848c7, the checks that were added and th
 | `Seats.OfALargeListAreRenewedWithNoGapUnderLoss` | Its check of secrecy was an expected failure for a while, and is as it was. |
 | The refusals of a removed server's bundle | One exact sentence for a serial, and another for a host |
 | `test_a_removed_server_is_told_apart_from_another_on_its_host` | A second case deletes the file that `create` writes, so the server must note its own certificate. |
+
+These three were then mended as the reader proposed, and no reader has seen the result.
+
+| Check | What is demanded now |
+|---|---|
+| `test_an_upgraded_feeds_names_go_on_upwards_and_never_start_again` | `NORUN` after the restart, for a repeat whose value stands and for the next number |
+| `test_two_relays_that_share_one_hosts_errors_are_both_known_to_fail` | The same refusals with both relays optional |
+| `Channels.NeverMixVersionsThroughSeparateLosses` | Its share after 30 s, and over all 90 |
 
 ## Rightly changed
 
@@ -66,7 +71,7 @@ The brief's five promises are worded as before. These changes of the manual cost
 | A terminal that was off during a renewal has no quick start. | Among 300,000 seats it can wait up to twelve minutes, where 0.5.0 promised 3 s. In return, two seats can collude for up to 45 minutes instead of two weeks. `SleepingSeats.SoDoThoseOfALongOne` is the expected failure. |
 | "A stuck program holds up nobody" now excepts the known issues. | Others can wait 1 s behind a transaction and 5 s behind large answers, and for up to half of the time behind slow ones. Each has an expected failure. |
 | `too_old` takes the clock bound off. | The shortest life of a snapshot is 8 s by default, where 0.5.0 promised 10. P4 needs that under a slow clock. |
-| A pinned valuation keeps its version's rules. | One page promised the new rules, which would give one version two totals. The cost is an abort after a change of the schema, as in 0.5.0. The pages on operations and on `time_missed` leave that out. |
+| A pinned valuation keeps its version's rules. | One page promised the new rules, which would give one version two totals. The cost is an abort after a change of the schema, as in 0.5.0. |
 | The air may move for a large report's last try. | The changelog of 0.5.0 promised no such handover. P1 needs it. |
 | A form of holdings must be multipart. | A URL-encoded one gets no total. |
 | The advice to restart a server whose clock was set back is gone. | Perhaps a remedy. No test steps the kernel's clock, and [some of gRPC's timers](bugs/rpc-waits-on-the-wall-clock.md) were not changed. |
