@@ -177,6 +177,7 @@ A file stays under the first heading if it left anything open, though later work
 
 ### Open, wholly or in part
 
+- [Aliases still took other companies, and new checks refused sound files](bugs/aliases-and-sound-holdings.md)
 - [Two seeds fail through faults of the simulation](bugs/two-seeds-that-blame-the-terminal.md)
 - [Anybody with a dish sees each seat's number and channels](bugs/seats-are-named-in-clear.md)
 - [Repair misses two rare kinds of loss](bugs/repair-that-misses-rare-losses.md)
