@@ -346,6 +346,7 @@ A file stays under the first heading if it left anything open, though later work
 - [One page could silence a quiet channel of a slow link](bugs/page-silences-a-quiet-channel.md)
 - [A column of bids that had slipped by a row was loaded](bugs/slipped-bids-beside-rules.md)
 - [A bundle that changed no address was never revoked](bugs/unchanged-list-noted-no-certificate.md)
+- [A server with a revoked certificate kept its vote, and took the air](bugs/revoked-server-takes-over.md)
 - [A sound batch was refused for a length that its record no longer had](bugs/sound-batch-refused-for-length.md)
 - [A slow `recover` discarded the writes of a feed that had gone on](bugs/slow-recovery-discards-writes.md)
 - [A server that was restored with a revoked certificate said "two histories"](bugs/restore-on-a-revoked-bundle.md)
