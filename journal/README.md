@@ -157,6 +157,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [changed-tests-0.5.0](changed-tests-0.5.0.md) | The same for 0.5.0. Three checks were put back, and three faults that tests had hidden are now stated. | |
 | [changed-tests-0.6.0](changed-tests-0.6.0.md) | The same for 0.6.0. Nine looser checks were mended and eight stand. Seven changes of the manual cost users something. | |
 | [costs-of-0.5.0](costs-of-0.5.0.md) | Time the redesigns of runs, publishers, sources and restores against 0.4.0. The main number did not move. | |
+| [costs-of-0.6.0](costs-of-0.6.0.md) | Time the fixes against 0.5.0. The main number did not move, but the p99 of whole records in `registry` rose from 6.6 s to 8.3. | |
 | [dependencies](dependencies.md) | Check each assumption against the library's source. | On etcd 3.5, by disk-rule |
 | [workloads](workloads.md) | Freeze workloads that do not happen to fit, so that no design learns one market's shape. | |
 | [grid](grid.md) | Measure 66 cells in simulated time. It showed that 0.2.0 waited over 20 s in a burst. | |
