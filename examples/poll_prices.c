@@ -20,7 +20,7 @@ static void print(const kestrel_answer* answer) {
     kestrel_answer_spell(answer, row, 0, value, sizeof value);
     printf(" %.*s=%s", (int)length, key, value);
   }
-  printf("\n");
+  puts(answer->more ? " and more" : "");
   fflush(stdout);
 }
 

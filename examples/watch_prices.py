@@ -18,6 +18,8 @@ async def main(terminal_file: str, prefix: str, field: str, answers: str) -> Non
                     print(f"{update.progress.cause}: {update.progress.reason}", file=sys.stderr)
                     continue
                 cells = [f"{key}={record[field]!s}" for key, record in update.answer.items() if record]
+                if update.answer.more:
+                    cells.append("and more")
                 print(update.answer.stamp.version, *cells, flush=True)
                 if (left := left - 1) == 0:
                     return

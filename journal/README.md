@@ -155,8 +155,9 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [cost-of-fixes-0.4.0](cost-of-fixes-0.4.0.md) | Time the fixes beside 0.3.0. The median acknowledgement is about 5% later. | |
 | [changed-tests-0.4.0](changed-tests-0.4.0.md) | Have a second reader judge every changed test and promise. Each of six readings tightened or put back a few checks. | |
 | [changed-tests-0.5.0](changed-tests-0.5.0.md) | The same for 0.5.0. Three checks were put back, and three faults that tests had hidden are now stated. | |
-| [changed-tests-0.6.0](changed-tests-0.6.0.md) | The same for 0.6.0. Seven checks had become looser, and two promises weaker. | |
+| [changed-tests-0.6.0](changed-tests-0.6.0.md) | The same for 0.6.0. Nine looser checks were mended and eight stand. Seven changes of the manual cost users something. | |
 | [costs-of-0.5.0](costs-of-0.5.0.md) | Time the redesigns of runs, publishers, sources and restores against 0.4.0. The main number did not move. | |
+| [costs-of-0.6.0](costs-of-0.6.0.md) | Time the fixes against 0.5.0. The main number did not move, but the p99 of whole records in `registry` rose from 6.6 s to 8.3. | |
 | [dependencies](dependencies.md) | Check each assumption against the library's source. | On etcd 3.5, by disk-rule |
 | [workloads](workloads.md) | Freeze workloads that do not happen to fit, so that no design learns one market's shape. | |
 | [grid](grid.md) | Measure 66 cells in simulated time. It showed that 0.2.0 waited over 20 s in a burst. | |
@@ -177,6 +178,7 @@ A file stays under the first heading if it left anything open, though later work
 
 ### Open, wholly or in part
 
+- [Aliases still took other companies, and new checks refused sound files](bugs/aliases-and-sound-holdings.md)
 - [Two seeds fail through faults of the simulation](bugs/two-seeds-that-blame-the-terminal.md)
 - [Anybody with a dish sees each seat's number and channels](bugs/seats-are-named-in-clear.md)
 - [Repair misses two rare kinds of loss](bugs/repair-that-misses-rare-losses.md)
@@ -345,6 +347,7 @@ A file stays under the first heading if it left anything open, though later work
 - [One page could silence a quiet channel of a slow link](bugs/page-silences-a-quiet-channel.md)
 - [A column of bids that had slipped by a row was loaded](bugs/slipped-bids-beside-rules.md)
 - [A bundle that changed no address was never revoked](bugs/unchanged-list-noted-no-certificate.md)
+- [A server with a revoked certificate kept its vote, and took the air](bugs/revoked-server-takes-over.md)
 - [A sound batch was refused for a length that its record no longer had](bugs/sound-batch-refused-for-length.md)
 - [A slow `recover` discarded the writes of a feed that had gone on](bugs/slow-recovery-discards-writes.md)
 - [A server that was restored with a revoked certificate said "two histories"](bugs/restore-on-a-revoked-bundle.md)

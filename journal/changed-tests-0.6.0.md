@@ -1,57 +1,93 @@
 # The tests that changed for 0.6.0
 
-A model that wrote none of the changes read them, so the verdicts are model-made. Nothing was built or run, and neither were the tests that it proposes.
+Models that wrote none of the changes read them, so the verdicts are model-made. They built and ran nothing, not even the tests that they propose.
 
-It read the hunks that remove a line from a test, rig, checker or planted bug between 1436bd79 and b167de86. It did the same from b788752a, for checks that were added and then altered.
-It did not read `Magnitudes`, most hunks that only add lines, checks that came and went between those commits, or any later change.
-It did not check that the simulation's seeds tell their old stories, now that the order of some draws is spelt out.
+One reading took the hunks that remove or alter a line of a test, rig, checker or planted bug from 1436bd79 to b167de86, and from b788752a to b167de86.
+A second took those from b167de86 to 489848c7, the checks that were added and then altered in between, and the lines that were added inside older tests and rigs.
 
-## Looser checks
+## Looser checks that still stand
 
-| Check | Commit | What it misses | The test that would be as strict |
-|---|---|---|---|
-| `test_a_server_that_only_the_leader_cannot_hear_keeps_its_vote` | ff7f3ec5 | It still waits 7 s, but one of three voters now keeps its vote for 30 s anyway. So its check of the vote needs no pardon. | Demand three voters throughout 36 s. |
-| `test_the_two_that_can_write_go_on_undisturbed` | ff7f3ec5 | Its cut of 12 s no longer outlasts that patience. | Cut the link for 40 s. |
-| The harness's `vouching`, and the audit's `--clear-air` | 049350e0 for the harness | It answers any demand for `--clear-air`, `--no-login` or `--confirm-numbers`, so a needless one passes. Only `test_new_histories.py` and `test_authority_table.py` call the plain command. | Restore a running clear feed and a running encrypted one with the plain command, and none of those options. |
-| `SignalWatch.CallsASignalWeakOnlyIfPacketsGoOnArrivingAfterTheLastBlock` | a0ee4841, 39454d62 | Its packet came after 3 s of silence, and they now come 1.4 s apart. The watch takes each packet after 2 s of silence for a restart, so it never calls such a trickle weak. | Send a packet every 2.5 s for 10 s while blocks are lost, and demand "too weak" from the second on. |
-| `WholeFiles.DownloadsWithAShippedLayoutAreCompleteWithNoStep` | 4ea0e3b7 | Three files left it, when their layouts began to demand a total or check names. That refusal is sound, but no test says that they now need a step. | Demand each one's exact first answer, and its true total after a confirmation. |
-| `Draft.TakesNoRecordForARemark` | e2f57d35 | The row `EOF,,` gained a line break, and its case without one is gone. | Keep both, and demand the record or a named refusal. |
-| `Seats.StayCutOffWhenTheirBarEnds` | 9b15b5d2 | Any later week passes, so needless renewals could too. | After the first round, demand exactly the next week and no renewal. |
-
-The first three have since been given the tests that the last column proposes, and those pass. The vote is checked after 7 and 36 s, and no server's log may note a removal.
-The plain restores are in `test_a_restore_of_a_running_feed_needs_nobody_to_vouch`, where the encrypted one takes its list of seats.
-
-## Later changes to the tests of the cluster
-
-The model that changed these wrote this table, so it needs a second reader.
-
-| Check | How it was loosened | What it demands now |
+| Check | What it misses | The test that would be as strict |
 |---|---|---|
-| `test_five_start_with_two_empty_disks` | f55ea7da had an operator run `replace`. | The old demand is back as an expected failure, since [the wait prevents a loss](bugs/five-wait-beside-empty-disks.md). All five now stop together, so that the two always vote. The audit's `five` still runs `replace`. |
-| `DiskRule.TwoOfFiveMayBeLostUnlessTheyWereAQuorum` | f55ea7da excused the two that it had emptied. | Five of its six old cases are the expected failure `DiskRule.FiveGoOnUnaskedWithTwoEmptyDisksThatWereNoQuorum`. The sixth passes in `DiskRule.ThreeOfFiveWaitIfAnOldCopyAmongThemCouldHideAWrite`. |
-| One current disk beside two old ones | f55ea7da made it recover, and dropped the check of receipts. | A recovery ends every run, so a batch that is sent again must get `NORUN` from each server. `test_a_current_disk_beside_old_ones_keeps_every_write_and_receipt` has the old check. It passes with one old disk, and is an expected failure with two. |
-| `test_old_logs_do_not_go_on_once_a_later_lineage_has_been_heard` | It was not, but it brought one current disk back beside two old ones. Since f55ea7da it passed only if those two had yet to note a later version, and it failed under the sanitizers. | They now always note one. It passes with two disks brought back, and the old demand is an expected failure. |
-| `test_a_rebuild_with_the_first_servers_lets_no_removed_one_back_in` | e4382120 matched only "no longer". | It matches the refusal by serial. `test_a_new_certificate_for_a_removed_servers_host_takes_no_backup` matches the one by host. |
-| `test_a_removed_server_is_told_apart_from_another_on_its_host` | Since 7cedf978, `create` writes the file that it waits for. | A second case deletes that file first, so the server must note its own certificate. Both match the refusal by serial. |
+| `test_a_current_disk_beside_old_ones_keeps_every_write_and_receipt`, with two copies | The two now always note a later version, so the feed waits and the expected failure ends before its checks. Copies that were never noted can still start unasked beside the current disk, and no longer have a test of writes and receipts. | Leave out those restarts. Recover if the feed waits, and otherwise run `writer.check` on each server. |
+| `test_old_logs_do_not_go_on_once_a_later_lineage_has_been_heard` | It has the same new restarts, and puts checkpoints back with the logs. So old logs no longer meet the servers' own later checkpoints here. | Add a case that puts back only `log`. Accept either reason to wait, and demand the write once two disks are back. |
+| `publisher_rig.admits` | It asks again for up to 120 s while a server "cannot vouch", so a healthy server may put its verdict off needlessly. It hides no wrong admission. | Ask again only where a test has just stopped, paused or restarted a server. |
+| `TlsOverDatedSocket.*` | They use real sessions, which is stricter. But the test that they replace also split the alert after its first byte, and demanded `closed()` after each byte that was read. | Send the alert's first byte alone, and demand an open connection. Send the rest, and demand a closed one after each `read_byte()`. |
+| The harness's `vouching`, and the audit's `--clear-air` | They answer any demand to vouch. `test_a_restore_of_a_running_feed_needs_nobody_to_vouch` now catches a needless one, but only in that restore. | Use the plain command wherever a test's servers still know the feed's past. |
 
-## Other changes
+## Looser checks that were mended
 
-The rest are as strict or stricter, or rightly changed because the product refuses more. These needed a closer look.
+| Check | What is demanded now |
+|---|---|
+| `test_a_server_that_only_the_leader_cannot_hear_keeps_its_vote` | Three voters after 7 and 36 s, and no removal in any log |
+| `test_the_two_that_can_write_go_on_undisturbed` | A cut of 40 s |
+| `SignalWatch.CallsASignalWeakOnlyIfPacketsGoOnArrivingAfterTheLastBlock` | Another test demands "too weak" for packets that are 2.5 s apart. |
+| `WholeFiles.DownloadsWithAShippedLayoutAreCompleteWithNoStep` | Another test demands the first answer and the true total of the three files that left it. |
+| `Draft.TakesNoRecordForARemark` | `EOF,,` with a line break is a record, and without one a named refusal. |
+| `Seats.StayCutOffWhenTheirBarEnds` | After the first round, exactly the next week and no renewal |
+| `Seats.OfALargeListAreRenewedWithNoGapUnderLoss` | Its check of secrecy was an expected failure for a while, and is as it was. |
+| The refusals of a removed server's bundle | One exact sentence for a serial, and another for a host |
+| `test_a_removed_server_is_told_apart_from_another_on_its_host` | A second case deletes the file that `create` writes, so the server must note its own certificate. |
+
+These three were then mended as the reader proposed, and no reader has seen the result.
+
+| Check | What is demanded now |
+|---|---|
+| `test_an_upgraded_feeds_names_go_on_upwards_and_never_start_again` | `NORUN` after the restart, for a repeat whose value stands and for the next number |
+| `test_two_relays_that_share_one_hosts_errors_are_both_known_to_fail` | The same refusals with both relays optional |
+| `Channels.NeverMixVersionsThroughSeparateLosses` | Its share after 30 s, and over all 90 |
+
+## Rightly changed
+
+These accept more or other behaviour than before, because the product rightly behaves otherwise.
 
 | Change | Verdict |
 |---|---|
-| The long fade no longer demands that no hole be given up. | It is rightly changed. That was an expected failure, and the new test demands that an acknowledged write be shown, at two depths. |
-| `monitor_cipher_test.cpp` asks by revision. | It is as strict, since its times and counts are the same. |
-| Tests left `roll_test.cpp`, and `site_watch_test.cpp` is gone. | `FirstFile`, `HoldersTest` and `SavingRule` take their place. A retirement marks a key of doubtful owner and keeps it, where an expected failure wanted no mark. |
-| `choices_test.cpp` expects more totals to be unconfirmed, and `test_new_histories.py` gives more options. | They are rightly changed, and both assert the new refusals. |
-| `test_real_holdings_files` takes the feed's names from the file. | It is rightly changed, since its made-up names would now raise doubts. It shows nothing about another vendor's spellings. |
+| The simulation's check of P5 takes a report's rows for news. | The promise has always counted "a new part" of a report. A row counts only if its digest holds, its bytes are new, its version is not yet known and it comes within 600 ms of other news. The limit of 601 ms is unchanged. But the checker was changed together with the product, and has no test of its own for this. One should show that a repeated, a forged and a late row leave `last_news()` alone. |
+| The crowd's counting model does the same. | It is a model, and judges no promise. The test that compares it with full terminals is unchanged. |
+| Five servers with two empty disks, and three with two old ones, need an operator. | [The wait prevents a loss.](bugs/five-wait-beside-empty-disks.md) The old demands are strict expected failures with a known issue: `test_five_start_with_two_empty_disks`, five cases of `DiskRule.FiveGoOnUnaskedWithTwoEmptyDisksThatWereNoQuorum`, and a case of each test of old disks above. The sixth case passes. The audit's `five` now runs `replace`, so it no longer audits an unasked start. |
+| The dead relay in `test_failing_destinations.py` is optional. | P1 needs the new default, and `test_evidence.py` demands it. No assertion changed. A feed with a spare destination must now declare it, as the changelog says. |
+| A repeat under a name of 0.4.0 gets its receipt only while its values stand. | The feed cannot tell it from a restart, whose write the old receipt would lose. A true retry can now get `NORUN`. The changelog says so, but no expected failure keeps the old demand. |
+| A publisher that only loads is named silent, and so is one whose narrower rights leave a key behind. | The old tests and the simulation's model demanded no warning for frozen values. Both now demand the name. An occasional loader, and one of 0.5.0, still get none. |
+| Tests that delete at once give their files a last line, and two declare `grace_days = 30`. | No assertion changed, and new tests demand the safer default. |
+| `Magnitudes` no longer has the factor 0.3 among its refusals. | That refusal moved to `PricesInAnotherCurrencyAreRefused`. That a real crash is refused too is an expected failure. |
+| `KnownFault.AReplayThatBeginsPastAwaitedRowsShowsThatTheyWereMissed` expects 2 for 1. | The second report has come whole, so it was sent. A new case demands 2 without it too. |
+| Shorts of both signs in one file are unconfirmed, and so are more totals in `choices_test.cpp`. | The product doubts more, and the tests assert that. |
+| A command behind a login that came too early ends the connection. | The test demands that, and another demands that the login may be tried again. |
+| The long fade no longer demands that no hole be given up. | That was an expected failure. The new test demands that an acknowledged write be shown. |
+| Tests left `roll_test.cpp`, and `site_watch_test.cpp` is gone. | `FirstFile`, `HoldersTest` and `SavingRule` take their place. |
+| `test_real_holdings_files` takes the feed's names from the file. | Its made-up names would now raise doubts. It shows nothing about another vendor's spellings. |
+
+The rest are as strict or stricter. Many expected failures became plain tests, and `expect_failure` now rejects any other failure beside its symptom.
+The seats' tests lost no line of a check since b167de86. Eleven planted bugs follow code that moved, and four name another test for the same change of the code.
+One, for a TLS close, was rewritten with its code.
 
 ## The manual
 
-| Change | Do users lose anything? |
-|---|---|
-| A terminal that was off during a renewal has no quick start (9b15b5d2). | **Yes.** Any seat's loss of a channel renews the secrets. So a paying terminal that was off overnight can wait 4 to 12 minutes among 300,000 seats, where 0.5.0 promised 3 s. It gives no wrong answer. In return, two seats can collude for minutes or hours instead of two weeks. |
-| A stuck program can hold the others up for one second (789596b8). | **Yes, a little.** In 0.5.0 a transaction held back only its own program. The sentence also understates the cost, since slow transactions can hold the others for up to half of the time. In return, answers stay in order across programs. |
+The brief's five promises are worded as before. These changes of the manual cost users something.
 
-The changelog and the known issues state both costs. `Seats.OfAWholeVendorKeepEveryDeadline` still shows a start in 3 s a week after cut-offs, but its skipped week gives the renewal no air.
-So that case needs an expected failure, in which the renewal ends while the terminal is off.
+| Change | What users lose |
+|---|---|
+| A terminal that was off during a renewal has no quick start. | Among 300,000 seats it can wait up to twelve minutes, where 0.5.0 promised 3 s. In return, two seats can collude for up to 45 minutes instead of two weeks. `SleepingSeats.SoDoThoseOfALongOne` is the expected failure. |
+| "A stuck program holds up nobody" now excepts the known issues. | Others can wait 1 s behind a transaction and 5 s behind large answers, and for up to half of the time behind slow ones. Each has an expected failure. |
+| `too_old` takes the clock bound off. | The shortest life of a snapshot is 8 s by default, where 0.5.0 promised 10. P4 needs that under a slow clock. |
+| A pinned valuation keeps its version's rules. | One page promised the new rules, which would give one version two totals. The cost is an abort after a change of the schema, as in 0.5.0. |
+| The air may move for a large report's last try. | The changelog of 0.5.0 promised no such handover. P1 needs it. |
+| A form of holdings must be multipart. | A URL-encoded one gets no total. |
+| The advice to restart a server whose clock was set back is gone. | Perhaps a remedy. No test steps the kernel's clock, and [some of gRPC's timers](bugs/rpc-waits-on-the-wall-clock.md) were not changed. |
+
+The other corrections take nothing away. They state what another page already promised, promise more, or mend steps: the order of snapshots, removed publishers, `Refused`,
+the share of repair, named groups, old terminals, witnesses, the event of a new lineage, a restore from before a channel, `TRYAGAIN` for a login, and the links to the known issues.
+That P1 holds for four servers rests on one trial.
+
+Two [conditions that stay](bugs/manual-contradicts-itself.md#less-than-the-brief) fall short of the brief's words, and have no known issue or expected failure.
+After `survive`, a lone survivor acknowledges writes that its own loss would take, where the brief would refuse them. And a pin, a scan or an HTTP snapshot aborts without trying again.
+
+## What was not read
+
+- New tests, except where they share a hunk with a changed line or replace an old check, and most of the product's changes.
+- Whether each planted bug still builds and is caught, and whether each expected failure still fails.
+- Whether seeds tell their old stories, now that the order of some draws is spelt out.
+- `Magnitudes` before b167de86, and checks that came and went before it, other than from b788752a.
+- Changes of the manual, other than the corrections above. None of its commands was run.
+- Anything after 489848c7.

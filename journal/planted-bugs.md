@@ -49,3 +49,18 @@ with a lone server too.
 AddressSanitizer and libfaketime called into each other before `main()`, so the tests of wrong clocks were skipped there. With
 `allocator_release_to_os_interval_ms=-1` the allocator does not read the clock, and they run. The first sanitized run of
 the end-to-end tests found nothing: 130 tests in 110 s on four workers.
+
+## The whole run for 0.6.0
+
+On 7822b7ae, 497 of 506 were caught, one did not compile, and eight survived. Seven of those hid behind a second guard.
+Each now has a test that caught it in a run of its own. The whole run was not repeated.
+
+| Bug | Why it survived | What catches it |
+|---|---|---|
+| A removed server's certificate is accepted | Its serial is revoked too. | A new certificate for the removed host |
+| A rebuild forgets revocations, or what publishers did | A bundle beside the root key has both. | A rebuild with no bundle there |
+| A restart under a stored name gets the old receipts | The test's value had been replaced, which is refused too. | A value that stands |
+| A roll marks a key that another source lists | Not traced | Another test that was there already |
+| A past time is taken for one to come | The pin still aborted, but later. | A check before any report comes |
+| A channel is waited for though nothing queues | Nobody read it, so it was not waited for anyway. | A read of that channel |
+| A broadcaster whose reports fall behind stays | It also goes unheard, and hands over for that. | Of 48 timed settings the guard mattered in one, where the handover took 9.5 s for 10.4 s. That one is the test. |

@@ -9,6 +9,6 @@
 | A fund's whole `NAV` stood in for a blank price. | A fallback was chosen by its header alone. | One that is mostly over tenfold from the price is left out. |
 | A roll whose `CRNCY` or `Mult` had slipped by a row was loaded. | Steady columns had a shorter list of headers than the rules had. | The fields that the rules name as currency, multiplier or name are steady. |
 
-**Cost.** A file whose `Valuta` is a value date, and which has no other currency, gets no rules. Schemas and sources that were drafted earlier stay as they are.
+**Cost.** [Some sound files were refused.](aliases-and-sound-holdings.md) Schemas and sources that were drafted earlier stay as they are.
 
 **Tests.** `Draft.OverlooksNoColumnOfSeveralCurrencies`, `Draft.TakesNoOtherFigureForAPrice` and `Draft.TakesTheColumnsOfItsRulesForSteady`.

@@ -10,4 +10,7 @@
 
 **Cost.** A second daemon on the same port and folder is now told about the port first. A port that is taken in the moment between the try and the start still ends the program's terminal once.
 
+**What is left.** Each address is tried alone, so `127.0.0.1` and `0.0.0.0` on one port both pass, as a model tester found.
+`test_a_daemon_whose_addresses_overlap_leaves_a_program_its_terminal` is its expected failure. No fix was tried.
+
 **Test.** `test_a_daemon_that_cannot_serve_leaves_a_program_its_terminal`.

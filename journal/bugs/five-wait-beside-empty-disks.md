@@ -24,3 +24,7 @@ The status does not say which disk is old. `kestrel replace` of those two brough
 `DiskRule.TwoServersThatTheSettingsHaveJustGainedHideNoWrite` and `DiskRule.ThreeVotersOfFiveWaitBesideTwoEmptyDisksIfALaterGenerationWasPromised`.
 The demands from before the guard are expected failures: `test_five_start_with_two_empty_disks`, `DiskRule.FiveGoOnUnaskedWithTwoEmptyDisksThatWereNoQuorum` and
 `DiskRule.FourVotersOfFiveGoOnUnaskedWithAnEmptyDisk`.
+
+**A crash while the feed grows.** A model tester crashed the first two voters of a feed that had just grown from three to five by its settings, and all five then waited for an operator.
+That showed in 2 of 2 aimed runs and 1 of 26 random ones, and never on b167de86. By reading, the new log notes five servers before the last two have joined. Nothing was lost, and the `replace` that the status names worked.
+No fix was tried. `DiskRule.TheFirstTwoVotersOfAFeedThatHasJustGrownGoOnAfterACrash` is a strict expected failure.

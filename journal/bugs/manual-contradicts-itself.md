@@ -83,11 +83,12 @@ Items 1, 8, 9, 10, 13, 16, 17, 19 and 21 are judged here by reading. They have n
 
 ## Open
 
-No fix was tried for these, and none has an expected failure.
+No fix was tried for these. Only the roll has an expected failure, `test_a_roll_in_parts_that_has_no_room_for_a_mark_changes_nothing`.
 
 | How it showed | Cause |
 |---|---|
 | A user confirmed a layout through root's daemon, and their `kestrel value` still called the file unconfirmed. For root it was complete. | The daemon cannot write to another user's folder, so it keeps their layouts in its state folder, where libraries do not look. |
 | A roll of 18,037 changes in parts sent over 17,000, and was then refused for a record of 16 KiB. The load stayed unfinished. | Only the broadcaster checks that a mark fits, when that part comes. |
 | After SIGTERM, each of three servers refused about 25 writes with "the server is starting". | A session says that whenever it has no schema. |
-| `watch_prices.py` and `poll_prices.c` print the first 1,000 keys of a prefix without a word. | They do not look at `more`. |
+
+`watch_prices.py` and `poll_prices.c` printed the first 1,000 keys of a prefix without a word. They now end the line with "and more", as the example in C++ does.

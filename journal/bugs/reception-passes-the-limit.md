@@ -21,3 +21,5 @@ the largest first. Each keeps its models and 144,000 bytes.
 **Cost.** While one channel holds such a report, the others may give up the repair of lost pages, which then wait for their next turn.
 
 **Tests.** `BulkDecoder.GivesUpEquationsThatPileUpInAFullCacheThoughTheirRowsAreTheNewest` and `ChannelMemory.OfTheOthersMakesWayForALargeReport`.
+
+**Left.** With eight channels, batches of about 280 kB and 12% loss, a model tester saw a cache of 1.2 MB reach 1.35 and 1.36 MB, before this fix too. It is untraced, and has no test of its own.

@@ -12,7 +12,10 @@
 `reunite` went on from a rebuilt feed's first state, with no warning. The command now warns and asks if this server's permit or log was begun for both sites, and a majority have no sound log.
 The case of such a log is by reading, and has no test.
 
-**Cost.** A reunion that was interrupted after the survivor took its order looks the same, if the other disks are empty. Its second run then takes the options of `survive`.
+A model tester then passed that guard with one empty disk and one that had its earlier history back, and lost 46 to 48 acknowledged writes with no warning. A log of an earlier history now counts as none.
+The tester's script and `test_nor_is_one_beside_an_empty_disk_and_an_earlier_history` show it. No tester has tried this change.
+
+**Cost.** A reunion that was interrupted after the survivor took its order looks the same, if the other disks are empty or hold their earlier history. Its second run then takes the options of `survive`.
 
 **Tests.** `test_a_feed_that_was_once_restored_is_not_reunited_without_a_survival`, `test_a_reunion_beside_a_survivors_empty_disk_asks_who_may_publish` and
 `test_a_reunion_from_a_permit_that_the_others_may_have_spent_is_not_taken_for_whole`.

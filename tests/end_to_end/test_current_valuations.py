@@ -77,6 +77,8 @@ def test_names_that_outgrow_the_cache_are_checked(make_feed, tmp_path):
     held = "Symbol,Name,Qty\n" + "".join(f"{key},N{names[key]},1\n" for key in list(names)[::7])
     with Daemon(feed, tmp_path / "state") as daemon:
         status, valuation = daemon.call("/v1/value?timeout_ms=110000", held)
+    if status == 400 and "want more records than this terminal's cache can hold" in valuation["reason"]:
+        pytest.fail("the valuation is refused for want of room")
     assert status == 200, valuation
     if valuation["review"]["waiting"]:
         pytest.fail("the file waits for names that are no longer asked for")

@@ -60,14 +60,14 @@ def make_site(make_feed, machines, tmp_path):  # noqa: F811
         ip("link add nowhere up type veth peer void; link set void up arp off", *machine.wrapper)
         ip("link add unplugged up arp off type veth peer loose", *machine.wrapper)
 
-    def make(*relays, settings=(), healthy=True, answers=False):
+    def make(*relays, settings=(), healthy=True, answers=False, spare=(WEST,)):
         """Without `answers`, a relay is as mute as a modulator, and is declared unwatched."""
         if not answers:
             ip(f"rule add {ANSWERS} blackhole")
             stack.callback(ip, f"rule delete {ANSWERS} blackhole")
         addresses = ", ".join(f'"{relay}:7701"' for relay in relays)
         air = f"destinations = [{addresses}]", f"unwatched = [{'' if answers else addresses}]"
-        optional = [f"{WEST}:7701"] if WEST in relays else []
+        optional = [f"{relay}:7701" for relay in relays if relay in spare]
         feed = start_feed(make_feed, machines, *air, f"optional = {optional}", *settings, healthy=False)
         heading = feed.terminal_config.read_text().partition("[[lines]]")[0]
         feed.terminal_config.write_text(heading + '[[lines]]\naddress = "127.0.0.1:7900"\n')
@@ -156,7 +156,7 @@ def test_a_server_that_knows_the_relay_by_another_address_takes_over(make_site):
 
 
 def test_two_relays_that_share_one_hosts_errors_are_both_known_to_fail(make_site):
-    site = make_site(WEST, EAST, healthy=False)
+    site = make_site(WEST, EAST, healthy=False, spare=(WEST, EAST))
     wait_until(lambda: site.problems().count("nothing listens") == len(HOSTS))
     site.relay.terminate()
     wait_until(lambda: "no destination that serves terminals" in site.problems(), deadline_s=30)

@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import signal
 import socket
 import ssl
 
@@ -13,7 +14,7 @@ from server_rig import members
 from test_known_faults import known_fault
 from test_new_histories import PLAIN, lists_members, lose, start
 from test_old_disks import offered_version
-from test_server_changes import await_end, change, place, refusal
+from test_server_changes import DISPLACED, await_end, change, place, refusal
 from test_two_sites import survive
 
 
@@ -76,6 +77,29 @@ def test_a_server_is_moved_to_the_same_address_with_its_own_bundle(make_feed, tm
     (old := feed.servers[-1]).kill()
     feed.servers[-1] = another_bundle(feed, "move", old.name, tmp_path / "new")
     assert takes_a_backup(feed.start().servers[-1]) and not takes_a_backup(old)
+
+
+def is_kept_out(server, asker):
+    (row,) = (row for row in members(asker)["members"] if row["name"] == server.name)
+    return row["seat"] != "voter" and "revoked" in row["state"]
+
+
+@pytest.mark.parametrize("broadcasts", [False, True])
+def test_a_server_that_hung_through_its_move_to_the_same_address_leaves(make_feed, tmp_path, broadcasts):
+    feed = make_feed("--tls", servers=3)
+    broadcaster = feed.broadcaster()
+    old = next(server for server in feed.servers if (server is broadcaster) == broadcasts)
+    old.signal(signal.SIGSTOP)
+    new = another_bundle(feed, "move", old.name, tmp_path / "new")
+    old.signal(signal.SIGCONT)
+    # One whose member was removed before it woke has no log to read, and only waits.
+    wait_until(lambda: not old.running() or is_kept_out(old, new), "the old server to leave")
+    assert "its certificate has been revoked" in old.log.read_text()
+    if not old.running():
+        assert old.process.returncode == kestrel("serve", old.config, check=False).returncode == DISPLACED
+    old.kill()
+    feed.servers[feed.servers.index(old)] = new
+    feed.start()
 
 
 def test_every_bundle_of_a_repeated_addition_holds_until_the_removal(make_feed, tmp_path):

@@ -5,6 +5,7 @@ import redis
 
 from harness import kestrel
 from publisher_rig import client, publisher
+from test_known_faults import known_fault
 
 SCHEMA = {"key": "symbol", "fields": [{"name": "symbol", "type": "text"}, {"name": "note", "type": "text"}]}
 PRINTED = SCHEMA | {
@@ -71,3 +72,25 @@ def test_a_source_that_is_no_toml_stops_no_other(make_feed, tmp_path):
         ["main", "lists", "1"],
         ["odd", "invalid", "0"],
     ]
+
+
+@known_fault("only the broadcaster checks that a mark fits, when that part comes")
+def test_a_roll_in_parts_that_has_no_room_for_a_mark_changes_nothing(make_feed, tmp_path):
+    def day(bid):
+        return "symbol,bid\n" + "".join(f"K{n:05},{bid + n % 700}\n" for n in range(20_000))
+
+    def fits(length):
+        try:
+            return writer.hset("LAST", "note", "n" * length) is not None
+        except redis.ResponseError:
+            return False
+
+    schema = SCHEMA | {"fields": [*SCHEMA["fields"], {"name": "bid", "type": "int"}]}
+    feed = make_feed(schema=schema, records=day(1000) + "LAST,1000\n", rate=40_000_000)
+    writer = feed.redis()
+    assert any(fits(length) for length in range(16_384, 16_340, -1))
+    (tmp_path / "day.csv").write_text(day(1001))
+    options = "--config", feed.servers[0].config, "--replace", "--air-percent", 0.8
+    assert "no room for its mark" in kestrel("load", tmp_path / "day.csv", *options, check=False).stderr
+    if writer.hget("K00000", "bid") != "1000":
+        pytest.fail("the first parts are published")

@@ -201,6 +201,12 @@ def test_an_upgraded_feeds_names_go_on_upwards_and_never_start_again(upgraded):
     upgraded.kill()
     upgraded.start()
     receipts[:] = [receipt for receipt in receipts if receipt[2] > 1]  # The log alone knows of the restarts.
+    for publisher, name, number, _ in receipts:
+        put(publisher, f"{name}{number}", 1)  # A living name would now give its receipt.
+        for tried in (number, number + 1):
+            with pytest.raises(redis.ResponseError, match="^NORUN"):
+                answered(lambda: send_batch(client(publisher), name, tried, f"{name}{number}", 1))
+        put(publisher, f"{name}{number}", 500)
     check_starting_again()
     assert pipeline_of(client("quotes"), open_run(client("quotes")), 4, "daily", 1) == ["OK"] * 4
     assert client("quotes").hget("daily1", "volume") == "1"

@@ -10,6 +10,7 @@ import kestrel
 from harness import DEADLINE_S, wait_until
 from rig import programs
 from terminal_daemon import Daemon
+from test_known_faults import known_fault
 
 SCHEMA = {"key": "symbol", "fields": [{"name": "symbol", "type": "text"}, {"name": "size", "type": "int"}]}
 
@@ -69,3 +70,18 @@ def test_a_daemon_that_cannot_serve_leaves_a_program_its_terminal(make_feed, tmp
         assert not list(state.glob("*.claim")), "a claim ends the program's terminal"
         assert terminal.read(["A"])["A"]["size"] == 4321
     assert done.returncode == 1 and words in done.stderr
+
+
+@known_fault("a daemon tries its addresses one at a time, and tells them apart by their spelling")
+def test_a_daemon_whose_addresses_overlap_leaves_a_program_its_terminal(make_feed, tmp_path):
+    config, state = make_feed(start=False).terminal_config, tmp_path / "state"
+    port = Daemon(None, state, config).port
+    options = ["--listen", f"127.0.0.1:{port}", "--metrics-listen", f"0.0.0.0:{port}"]
+    with kestrel.Terminal(config, state_folder=state):
+        done = programs.run(
+            programs.KESTREL, "terminal", "--config", config, "--state", state, *options, check=False
+        )
+        has_claimed = bool(list(state.glob("*.claim")))
+    assert done.returncode == 1
+    if has_claimed:
+        pytest.fail("a claim ends the program's terminal")

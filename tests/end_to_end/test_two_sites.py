@@ -177,6 +177,23 @@ def test_a_reunion_from_a_permit_that_the_others_may_have_spent_is_not_taken_for
     feed.wait_until_healthy()
 
 
+def test_nor_is_one_beside_an_empty_disk_and_an_earlier_history(make_feed, tmp_path):
+    first = make_feed("--sites", "A,A,B", servers=3)
+    first.kill()
+    feed = make_feed("--sites", "A,A,B", "--root", first.folder / "root.key", servers=3, start=False)
+    emptied, earlier, stale = feed.servers
+    copy(stale.data, tmp_path / "permit")
+    feed.start().redis().hset("K0001", "bid", "2.00")
+    feed.kill()
+    copy(tmp_path / "permit", stale.data)
+    copy(first.servers[1].data, earlier.data)
+    shutil.rmtree(emptied.data)
+    start(feed.servers)
+    wait_until(lambda: "two histories" in str(members(stale)), "the question")
+    refused = programs.kestrel("reunite", stale.config, check=False)
+    assert refused.returncode == 1 and "later updates may be lost" in refused.stdout
+
+
 def test_a_reunion_beside_a_survivors_empty_disk_asks_who_may_publish(two_sites):
     feed, lost, (emptied, kept) = two_sites("AAABB", *TWO_PUBLISHERS)
     kill(lost)

@@ -69,8 +69,12 @@ void CertificateBook::hear_of(const Serials& revoked) {
 }
 
 void CertificateBook::review() {
-  Serials revoked = heard_;
-  revoked.merge(notes_.revoked());
+  Serials revoked = notes_.revoked();
+  if (settings_.keeps_certificate && settings_.members.size() > 1 &&
+      is_revoked(revoked, serial_of(settings_.certificates.own.certificate)) &&
+      !shuts_self_out_.exchange(true))
+    spdlog::warn("log: {}", kOwnCertificateRevoked);
+  revoked.insert(heard_.begin(), heard_.end());
   if (settings_.revision > 0) revoked.merge(notes_.unused_by(settings_.members));
   const std::scoped_lock lock(mutex_);
   revoked_ = std::move(revoked);

@@ -221,6 +221,15 @@ TEST(DiskRule, ThreeVotersOfFiveWaitBesideTwoEmptyDisksIfALaterGenerationWasProm
   EXPECT_EQ(at_once({voter, promised, promised, empty_since, emptied()}).action, kWait);
 }
 
+TEST(DiskRule, TheFirstTwoVotersOfAFeedThatHasJustGrownGoOnAfterACrash) {
+  MemberStatus voter = among(0b011);
+  voter.traces.seeded_for = 5;
+  expect_failure("is an old copy", [&] {
+    const Decision decision = at_once({voter, voter, voter, emptied(), emptied()});
+    EXPECT_EQ(decision.action, kSeed) << decision.reason;
+  });
+}
+
 TEST(DiskRule, TwoServersThatTheSettingsHaveJustGainedHideNoWrite) {
   for (MemberStatus first : {among(0b111), among(0b111, 0b100), among(0b110)}) {
     const auto decide = [&] { return at_once({first, first, first, emptied(), emptied()}).action; };

@@ -32,7 +32,8 @@ class Supervisor {
   /// A command is about to move or remove this server. The owner must hand over its work, and then say so.
   [[nodiscard]] bool must_leave() const;
   void note_left();
-  /// The list no longer has this server at this address, so the member has stopped for good.
+  /// The list no longer has this server at this address, or its certificate is revoked, so the member has
+  /// stopped for good.
   [[nodiscard]] bool is_displaced() const;
   /// Another server has told this one of a list of servers that is later than its own.
   [[nodiscard]] bool has_heard_later_list() const;

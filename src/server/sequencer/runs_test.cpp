@@ -142,8 +142,14 @@ TEST_F(Runs, APublisherThatStartsAgainUnderAStoredNameGetsNoReceipt) {
   }
   EXPECT_THAT(commit(again), ElementsAre("NORUN", "NORUN", "NORUN", "NORUN"));
   EXPECT_EQ(bid(), Value(99));
+}
+
+TEST_F(Runs, NorDoesOneThatHasCountedUpToAValueThatStands) {
+  store_name(3);
   commit({{.commands = {store_testing::set_bid("A", 3)}}});
-  EXPECT_THAT(commit({again.back()}), ElementsAre("NORUN")) << "though the value that it sets stands";
+  Batch third = bid_in("name", 3, 3);
+  third.counts_from_start = true;
+  EXPECT_THAT(commit({third}), ElementsAre("NORUN"));
 }
 
 TEST_F(Runs, NorDoesOneWhoseSecondBatchComesFirstOnAnotherConnection) {

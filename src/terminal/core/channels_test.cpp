@@ -64,7 +64,10 @@ TEST_F(Channels, NeverMixVersionsThroughSeparateLosses) {
   carriers = {{{0ms, 0.2}, {100ms, 0.2}, {250ms, 0.2}}};
   core::Query watch = across("ABD");
   watch.watch = true;
-  EXPECT_GT(answered_share(terminal->open(watch), 30s), 0.1);
+  const core::ReadId id = terminal->open(watch);
+  const double early = answered_share(id, 30s);
+  EXPECT_GT(early, 0.1);
+  EXPECT_GT((early + 2 * answered_share(id, 60s)) / 3, 0.1);
   for (const ChannelIndex channel : ChannelSet::first(3)) EXPECT_GT(status(channel).gaps, 0U);
 }
 

@@ -251,6 +251,111 @@ TEST(SavedAlias, NorOneInAnotherCurrencyUntilThatIsConfirmed) {
   EXPECT_EQ(desk.value("Symbol,Qty,Currency / T,20,USD"), "100 EUR");
 }
 
+TEST(SavedAlias, KeepsItsNamesWhenItIsGivenAgainForAFileWithoutIt) {
+  Desk desk;
+  const std::string header = "Ticker,Name,Qty / ";
+  ASSERT_EQ(desk.confirm(header + "T,Eta SA,10", {{"alias T", "EEE"}}), "50 EUR");
+  ASSERT_EQ(desk.confirm(header + "KO,Coke,1", {{"alias T", "EEE"}, {"line 2", "count"}}), "60 USD");
+  EXPECT_EQ(desk.value(header + "T,AT&T Inc,10"), "unconfirmed 50 EUR");
+  EXPECT_EQ(desk.value(header + "T,Eta SA,20"), "100 EUR");
+}
+
+TEST(SavedAlias, OfANamelessRowTakesNoName) {
+  Desk desk;
+  const std::string start = "Ticker,Name,Qty / KO,Coca-Cola,1 / AAPL,Apple,1 / ";
+  ASSERT_EQ(desk.confirm(start + "T,,10", {{"alias T", "EEE"}}), "260 USD; 50 EUR");
+  EXPECT_THAT(desk.value(start + "T,AT&T Inc,10"), StartsWith("unconfirmed"));
+}
+
+TEST(SavedAlias, ToCashTakesNoOtherName) {
+  Desk desk;
+  const std::string start = "Ticker,Name,Qty / AAPL,Apple,1 / KO,";
+  ASSERT_EQ(desk.confirm(start + "Kontant,500", {{"alias KO", "cash:USD"}}), "700 USD");
+  EXPECT_EQ(desk.value(start + "Kontant,600"), "800 USD");
+  EXPECT_THAT(desk.value(start + "Coca-Cola,500"), testing::EndsWith(" 200 USD"));
+  EXPECT_TRUE(desk.last.partial());
+  EXPECT_EQ(desk.confirm(start + "Kassa,500", {{"alias KO", "cash:USD"}}), "700 USD");
+}
+
+TEST(SavedAlias, IsAskedAboutOnceTheFeedsNameIsAnother) {
+  Desk desk;
+  const std::string text = "Ticker,Company,Shares / JPM US Equity,JPMorgan Chase,10";
+  ASSERT_EQ(desk.confirm(text, {{"spelling", "near matches"}}), "2000 USD");
+  desk.feed += " name";
+  EXPECT_EQ(desk.value(text), "unconfirmed 2000 USD");
+  EXPECT_EQ(desk.confirm(text), "2000 USD");
+}
+
+TEST(Names, AreNotSettledByTheMismatchOfAnother) {
+  Desk desk;
+  const std::string header = "Ticker,Company,Shares / ";
+  ASSERT_EQ(desk.confirm(header + "JPM,JPMorgan Chase,10"), "2000 USD");
+  desk.feed += " name";
+  ASSERT_EQ(desk.confirm(header + "JPM,Birdie,10", {{"line 2", "count"}}), "2000 USD");
+  EXPECT_EQ(desk.value(header + "JPM,JPMorgan Chase,10"), "unconfirmed 2000 USD");
+}
+
+TEST(CashAmounts, MayHaveAnyRateThatWasConfirmed) {
+  Desk desk;
+  const std::string start = "Ticker,Shares,Price / AAA,10,10 / Cash,";
+  ASSERT_EQ(desk.confirm(start + "4000,1", {{"line 3", "cash USD"}}), "4100 USD");
+  EXPECT_EQ(desk.value(start + "4000,10.6"), "unconfirmed 4100 USD");
+  ASSERT_EQ(desk.confirm(start + "4000,10.6"), "4100 USD");
+  EXPECT_EQ(desk.value(start + "5000,10.4"), "5100 USD");
+  EXPECT_EQ(desk.value(start + "5000,50"), "unconfirmed 5100 USD");
+}
+
+TEST(CashAmounts, MayBeNothingAtAPriceOfAHundred) {
+  Desk desk;
+  const std::string start = "Ticker,Shares,Price / AAA,10,10 / Cash,";
+  ASSERT_EQ(desk.confirm(start + "40.50,100", {{"line 3", "cash USD"}}), "140.5 USD");
+  const std::string total = desk.value(start + "0,100");
+  expect_failure("it is left out", [&] { EXPECT_EQ(total, "100 USD") << "it is left out"; });
+}
+
+TEST(CashAmounts, OfTwoYearsAreNotAddedUnasked) {
+  Desk desk;
+  const std::string start = "Ticker,Qty,Value / AAA,10,100.00 / Cash 2026,,";
+  ASSERT_EQ(desk.confirm(start + "400.00", {{"line 3", "cash USD"}}), "500 USD");
+  EXPECT_THAT(desk.value(start + "300.00 / Cash 2027,,500.00"), StartsWith("unconfirmed"));
+}
+
+TEST(Minus, NetsNoQuantitiesOfBothSigns) {
+  Desk desk;
+  const std::string start = "Ticker,Side,A,B / BBB,Long,10, / AAA,Short,10,";
+  ASSERT_EQ(desk.confirm(start + "4", {{"A", "quantity"}, {"B", "quantity"}, {"Side:Short", "minus"}}),
+            "60 USD");
+  desk.value(start + "-4");
+  EXPECT_TRUE(desk.last.partial());
+}
+
+TEST(Minus, OfATotalAloneIsAskedAbout) {
+  Desk desk;
+  const std::string start = "Ticker,Qty,Value / AAA,10,100.00 / BBB,10,200.00 / Total,,";
+  ASSERT_EQ(desk.confirm(start + "300.00"), "300 USD");
+  desk.value(start + "-300.00");
+  expect_failure("it is complete", [&] { EXPECT_TRUE(desk.last.partial()) << "it is complete"; });
+}
+
+TEST(Factors, ThatDifferFromTheMultiplierAreAskedAboutOnce) {
+  Desk desk;
+  const std::string text = "Ticker,Type,Qty / AAA,Stock,10 / AAA240621C10,Option,2";
+  ASSERT_EQ(desk.confirm(text, {{"Type:Option", "times 10"}, {"Type:Stock", "count"}, {"line 3", "count"}}),
+            "140 USD");
+  desk.feed += " multiplier";
+  EXPECT_EQ(desk.value(text), "unconfirmed 4100 USD");
+  EXPECT_EQ(desk.confirm(text), "4100 USD");
+  desk.value(text, {{"Type:Option", "times 50"}});
+  EXPECT_THAT(desk.last.portfolio->assumed, testing::Contains(testing::HasSubstr("on top of a multiplier")));
+}
+
+TEST(ZeroPrice, LeavesAClosedPositionAlone) {
+  const HoldingsFile file{.sheet = read_holdings(csv::whole_text("Symbol,Qty,Price,Value\nHALT,0,55,0\n"))};
+  Market market;
+  market.learn("HALT", {.listed = true, .price = 0, .currency = "USD"});
+  EXPECT_EQ(settle(file, proposer::propose, market).holdings.at(0).doubt, "");
+}
+
 TEST(Names, AreAskedAboutAgainOnceTheFeedsIsAnother) {
   Desk desk;
   const std::string start = "Ticker,Company,Shares / JPM,JPMorgan Chase,";

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "terminal/proposer/draft.h"
 #include "terminal/proposer/words.h"
@@ -18,10 +19,29 @@ void take_aliases(Draft& draft) {
   for (const auto& [id, key] : draft.choices.answers) {
     if (!id.starts_with(kPrefix)) continue;
     const std::string symbol = id.substr(kPrefix.size());
-    draft.layout.aliases[symbol] = *draft.answer(id);
+    const bool is_changed = std::exchange(draft.layout.aliases[symbol], *draft.answer(id)) != key;
     if (key.empty()) draft.layout.aliases.erase(symbol);
+    const auto has_symbol = [&](const Row& row) { return std::ranges::count(row.cells, symbol) > 0; };
+    if (!is_changed && std::ranges::none_of(draft.sheet.rows, has_symbol)) continue;
     // It is given for the names in this file.
     if (draft.layout.known.contains(symbol)) draft.layout.known[symbol].clear();
+    draft.layout.known.erase(alias_names_key(symbol));
+  }
+}
+
+/// An alias whose symbol lists no name, as one of cash or of a nameless row, must not take every name.
+void remember_names_of_aliases(Draft& draft) {
+  Layout& layout = draft.layout;
+  if (std::ranges::none_of(layout.tables, [](const Table& one) { return one.find(Role::kName).has_value(); }))
+    return;
+  for (const auto& [symbol, key] : layout.aliases) {
+    if (layout.names_of(symbol).empty()) layout.known.try_emplace(alias_names_key(symbol));
+  }
+  for (const RowReading& use : draft.reading->rows) {
+    if (!use.holding || !use.has_saved_alias || !use.is_aliased) continue;
+    const Holding& holding = draft.reading->holdings[*use.holding];
+    if (!holding.name.empty() && !layout.names_of(holding.symbol).contains(folded(holding.name)))
+      layout.known[alias_names_key(holding.symbol)].insert(folded(holding.name));
   }
 }
 
@@ -51,7 +71,7 @@ void remember(Draft& draft) {
       draft.layout.known[holding.symbol].insert(folded(holding.name));
   }
   draft.layout.required.merge(later_cash);
-  for (const std::string& mismatch : draft.reading->mismatches) draft.layout.known.try_emplace(mismatch);
+  for (const auto& [mismatch, text] : draft.reading->mismatches) draft.layout.known.try_emplace(mismatch);
 }
 
 }  // namespace
@@ -97,6 +117,7 @@ Proposal propose(FileReader& reader, const Layout& base, const Choices& choices)
   draft.reread();
   doubt_figures(draft);
   remember(draft);
+  remember_names_of_aliases(draft);
   return describe(draft);
 }
 

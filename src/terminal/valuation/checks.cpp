@@ -218,6 +218,28 @@ class Checker {
     return {};
   }
 
+  /// The next confirmation keeps it, so it is news only once.
+  void note_mismatch(std::size_t index, const std::string& how, bool is_news, const std::string& what) {
+    const Holding& holding = reading_.holdings[reading_.rows[index].holding.value()];
+    const std::string mismatch = holding.symbol + " <" + how + ">";
+    const std::string text = is_news ? fmt::format("Line {}: {}.", holding.line, what) : "";
+    reading_.mismatches.emplace(mismatch, text);
+    if (is_news && !layout_.known.contains(mismatch))
+      reading_.news.push_back({News::Kind::kName, index, text});
+  }
+
+  /// A price below the quantity may be a rate in percent or into any currency, or that of a fund's units.
+  void doubt_price_of_cash(std::size_t index, Holding& cash) {
+    const RowReading& use = reading_.rows[index];
+    const double price = std::abs(use.price.value_or(0));
+    if (std::abs(use.quantity.value_or(Amount()).approximate()) > std::max(price, 1.0))
+      note_mismatch(
+          index, fmt::format("priced near {:g}", std::exp2(std::round(std::log2(price)))), true,
+          fmt::format("the cash is its quantity, and its price of {:g} is taken for a rate", price));
+    else
+      cash.doubt = "its quantity and its price are different amounts of cash";
+  }
+
   /// Cash may be written as one unit, or none, at the price of its amount. A true price is par or a rate.
   [[nodiscard]] bool may_have_amount_as_price(const Row& row, const Table& table, const RowReading& use,
                                               const std::string& currency) const {
@@ -244,7 +266,7 @@ class Checker {
     if (!use.place.table) return;
     const Table& table = layout_.tables[*use.place.table];
     if (may_have_amount_as_price(sheet_.rows[index], table, use, holding.key))
-      holding.doubt = "its quantity and its price are different amounts of cash";
+      doubt_price_of_cash(index, holding);
     if (!use.value) return;
     const std::optional<std::size_t> converted =
         table.find(Role::kValue) ? std::nullopt : table.find(Role::kConvertedValue);
@@ -270,7 +292,7 @@ class Checker {
       return fmt::format("the file's multiplier is {}, but the feed's is {}", line.holding.multiplier->text(),
                          line.quote.multiplier ? line.quote.multiplier->text() : "1");
     }
-    if (line.may_have_multiplier_twice())
+    if (line.may_have_multiplier_twice() && line.use.factor == line.multiplier())
       return fmt::format("it has both 'times {:g}' and a multiplier of {:g}: choose count instead",
                          line.use.factor, line.multiplier());
     if (line.is_in_other_currency() && !line.use.is_aliased && !line.use.is_exempt)
@@ -354,8 +376,10 @@ class Checker {
         return fmt::format("its {} {} is no number", name_of(role), in_quotes(cell));
     }
     const bool has_price = line.use.price && *line.use.price != 0;
-    if (*line.quote.price == 0 && (has_price || line.use.value.value_or(0) != 0))
-      return "the feed's price is 0, and the file's is not";
+    if (*line.quote.price == 0 && (has_price || line.use.value.value_or(0) != 0)) {
+      const bool is_closed = line.holding.quantity.sign() == 0 && line.use.value.value_or(0) == 0;
+      return is_closed ? "" : "the feed's price is 0, and the file's is not";
+    }
     const double move = has_price ? *line.use.price / line.feeds_price() : 1;
     if (!may_be_move(move))
       return fmt::format("the file's price is {:g}, and the feed's {:g}: a split, or another security?",
@@ -428,21 +452,20 @@ class Checker {
   /// another company, and a symbol with an alias may now be that of another market.
   void check_mismatches(const Line& line) {
     const Holding& holding = line.holding;
-    const auto note = [&](const std::string& how, bool is_news, const std::string& what) {
-      const std::string& mismatch = *reading_.mismatches.insert(holding.symbol + " <" + how + ">").first;
-      if (is_news && !layout_.known.contains(mismatch))
-        reading_.news.push_back(
-            {News::Kind::kName, line.index, fmt::format("Line {}: {}.", line.row.line, what)});
-    };
+    if (line.may_have_multiplier_twice())
+      note_mismatch(line.index, fmt::format("times {:g} and {:g}", line.use.factor, line.multiplier()), true,
+                    fmt::format("'times {:g}' is applied on top of a multiplier of {:g}", line.use.factor,
+                                line.multiplier()));
     if (line.use.has_saved_alias && line.is_in_other_currency())
-      note("in " + line.currency, true,
-           fmt::format("it is in {}, and its alias {} in {}", line.currency, in_quotes(holding.key),
-                       line.quote.currency));
-    if (line.use.is_aliased || holding.name.empty() || holding.name == holding.symbol) return;
+      note_mismatch(line.index, "in " + line.currency, true,
+                    fmt::format("it is in {}, and its alias {} in {}", line.currency, in_quotes(holding.key),
+                                line.quote.currency));
+    if (holding.name.empty() || holding.name == holding.symbol) return;
     const std::string_view name = market_.name_if_aired(holding.key);
     if (!name.empty() && !are_alike_names(holding.name, name))
-      note("as " + folded(name), layout_.names_of(holding.symbol).contains(folded(holding.name)),
-           fmt::format("the feed now calls {} {}", in_quotes(holding.symbol), in_quotes(name)));
+      note_mismatch(line.index, folded(holding.name) + " as " + folded(name),
+                    layout_.names_of(holding.symbol).contains(folded(holding.name)),
+                    fmt::format("the feed calls {} {}", in_quotes(holding.key), in_quotes(name)));
   }
 
   void check_shortened_amounts() {

@@ -161,8 +161,18 @@ class Reader {
     return &found->second;
   }
 
-  bool is_of_another_day(const std::string& wording) {
-    if (wording.find(kDate) == std::string::npos) return false;
+  [[nodiscard]] bool has_year_in_label() const {
+    const auto is_year = [](const std::string& word) {
+      return word.size() == 4 && word.starts_with("20") && any_number_in(word);
+    };
+    return std::ranges::any_of(row().cells, [&](const std::string& text) {
+      return !figure_in(text, reading_.decimal_mark) && std::ranges::any_of(words_of(text), is_year);
+    });
+  }
+
+  bool is_of_another_day(const RowReading& use) {
+    const std::string& wording = use.line_key;
+    if (wording.find(kDate) == std::string::npos && (use.identity || !has_year_in_label())) return false;
     const auto is_alike = [](const std::string& one, const std::string& other) {
       return one == other || any_number_in(one);
     };
@@ -179,7 +189,7 @@ class Reader {
            is_holding ? use.quantity->text() : folded(csv::line_text(row().cells))};
     key.earlier = likes_[use.line_key + "\n" + key.quantity]++;
     // Lines of one wording on several days, such as an opening and a closing balance, have a choice each.
-    if (is_of_another_day(use.line_key)) use.line_key.insert(0, kAnotherDay);
+    if (is_of_another_day(use)) use.line_key.insert(0, kAnotherDay);
   }
 
   /// Cash changes from day to day, so it tells no portfolio from another.
@@ -337,6 +347,17 @@ class Reader {
     return count > 1;
   }
 
+  /// A minus ignores the sign of a lone quantity, so it leaves open whether these are to be netted.
+  [[nodiscard]] bool has_quantities_of_both_signs() const {
+    std::set<int> signs;
+    for (std::size_t column = 0; column < table_->columns.size(); ++column) {
+      if (table_->columns[column].role != Role::kQuantity) continue;
+      if (const auto found = figure_in(row().cell(column), reading_.decimal_mark))
+        signs.insert(found->amount.sign());
+    }
+    return signs.contains(1) && signs.contains(-1);
+  }
+
   [[nodiscard]] std::optional<Amount> full_quantity(const RowReading& use) const {
     const auto has_units = [](const Column& column) { return column.counts() && !column.values.empty(); };
     if (!use.quantity || std::ranges::none_of(table_->columns, has_units)) return use.quantity;
@@ -404,7 +425,9 @@ class Reader {
   /// An alias that was confirmed under one name says nothing of another security with that symbol.
   [[nodiscard]] bool has_other_name(const Holding& holding) const {
     const std::set<std::string>& names = layout_.names_of(holding.symbol);
-    return !holding.name.empty() && !names.empty() && !names.contains(folded(holding.name));
+    if (holding.name.empty() || names.contains(folded(holding.name))) return false;
+    const auto others = layout_.known.find(alias_names_key(holding.symbol));
+    return others == layout_.known.end() ? !names.empty() : !others->second.contains(folded(holding.name));
   }
 
   void add_holding(RowReading& use, Verdict verdict) {
@@ -423,6 +446,8 @@ class Reader {
     if (alias != nullptr && alias->starts_with("cash:")) {
       use.effect = Effect::kCash;
       verdict.currency = currency_code(alias->substr(alias->find(':') + 1));
+      if (!use.is_aliased)
+        holding.doubt = "its alias to cash was confirmed under another name: give it again";
     }
     const std::optional<Amount> quantity =
         use.effect == Effect::kCash ? cash_amount(use, holding) : full_quantity(use);
@@ -431,6 +456,8 @@ class Reader {
     holding.quantity *= verdict.factor;
     use.factor = verdict.factor.approximate();
     if (verdict.is_minus && holding.quantity.positive()) holding.quantity = -holding.quantity;
+    if (verdict.is_minus && !use.is_exempt && has_quantities_of_both_signs())
+      holding.doubt = "it is negated, and its quantities have both signs";
     if (use.effect == Effect::kCash) {
       name_cash(holding, verdict.currency);
       if (verdict.has_listed_factor) holding.doubt = kConflictOfChoices;
@@ -576,7 +603,10 @@ std::shared_ptr<const Reading> FileReader::read_rows(const Layout& layout) {
     return std::tie(one.decimal_mark, one.separator, one.mark_is_firm);
   };
   const auto has_same_names = [&](const auto& alias) {
-    return layout.names_of(alias.first) == layout_.names_of(alias.first);
+    const std::string others = alias_names_key(alias.first);
+    return layout.names_of(alias.first) == layout_.names_of(alias.first) &&
+           layout.known.contains(others) == layout_.known.contains(others) &&
+           layout.names_of(others) == layout_.names_of(others);
   };
   const bool is_same = reading_ && rules(layout) == rules(layout_) &&
                        (reading_->shows_mark || mark(layout) == mark(layout_)) &&

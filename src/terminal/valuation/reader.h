@@ -41,6 +41,9 @@ struct RowReading {
   [[nodiscard]] const RowIdentity& own_key() const { return identity ? *identity : line_identity; }
 };
 
+/// The key among a layout's known for those names that its alias settles and its symbol does not list.
+inline std::string alias_names_key(const std::string& symbol) { return symbol + " <alias>"; }
+
 /// The keys under which a layout may have a choice on this row, the narrowest first.
 std::vector<RowIdentity> own_keys_of(const RowReading& use);
 /// The choice that was made on this very row, or the end of the layout's rows.
@@ -68,8 +71,8 @@ struct Reading {
   std::vector<RowReading> rows;  ///< One for each of the sheet's.
   std::vector<Holding> holdings;
   std::vector<News> news;  ///< With none, the layout fits the file.
-  std::set<std::string>
-      mismatches;         ///< How rows differ from the feed, as a layout keeps that among the known.
+  /// How rows differ from the feed, as a layout keeps that among the known, and a sentence if one is due.
+  std::map<std::string, std::string> mismatches;
   std::string portfolio;  ///< The fingerprint of the file's symbols.
   std::map<std::size_t, double>
       per_dollar;  ///< By table, where nothing names the currency of its converted values.

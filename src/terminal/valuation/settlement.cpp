@@ -217,6 +217,12 @@ Portfolio settle(const HoldingsFile& file, const Proposer& propose, Market& mark
   } else {
     portfolio.assumed = start.news;
     portfolio.assumed.resize(std::min(start.news.size(), kMostNewsTold));
+    // A confirmation also keeps those that only the choices have made.
+    for (const auto& [mismatch, text] : preview->mismatches) {
+      if (!text.empty() && portfolio.assumed.size() < kMostNewsTold &&
+          !start.layout.known.contains(mismatch) && std::ranges::count(portfolio.assumed, text) == 0)
+        portfolio.assumed.push_back(text);
+    }
     std::ranges::move(proposal.assumed, std::back_inserter(portfolio.assumed));
     portfolio.code = code_of(proposal, start, file.choices, propose, reader);
   }

@@ -76,13 +76,18 @@ admin::Past past_of_survivors(admin::Restoration& restoration, const cluster::Me
   const std::size_t servers = restoration.statuses().size();
   const bool is_for_all =
       own.list.servers.size() == servers && (own.restored || own.traces.seeded_for == servers);
-  cluster::ServerSet lost = without_a_log(restoration.statuses());
-  if (!is_for_all || lost.count() < cluster::majority_of(servers)) lost &= site;
+  const cluster::ServerSet empty = without_a_log(restoration.statuses());
+  cluster::ServerSet lost;
+  // A log of an earlier history may be a copy that has replaced this one's.
+  for (std::size_t server = 0; server < servers; ++server)
+    lost[server] = empty[server] || restoration.statuses()[server]->lineage < own.lineage;
+  if (!is_for_all || lost.count() < cluster::majority_of(servers)) lost = empty & site;
   if (lost.none() || restoration.can_commit()) return admin::Past::kWhole;
   for (std::size_t server = 0; server < servers; ++server) {
     if (!lost[server]) continue;
-    fmt::print("{} has no sound log, so later updates may be lost, even if acknowledged.\n",
-               restoration.config().servers[server].name);
+    fmt::print("{} has {}, so later updates may be lost, even if acknowledged.\n",
+               restoration.config().servers[server].name,
+               empty[server] ? "no sound log" : "only an earlier history");
   }
   return admin::Past::kMayBeLost;
 }

@@ -41,6 +41,15 @@ constexpr std::string_view kCurrencyCodes = "USD|EUR|GBP|GBX|JPY|CHF|CAD|AUD|INR
 /// These are not looked for at the end of a name, where some would end a word.
 constexpr std::string_view kRarerCodes =
     "NZD|CNH|RMB|TWD|BRL|MXN|ZAR|ZAC|PLN|CZK|HUF|RON|TRY|RUB|ILS|ILA|AED|SAR|THB|IDR|MYR|PHP|VND|CLP|COP|ARS";
+/// These are looked for only in cells.
+constexpr std::string_view kRarestCodes =
+    "AFN|ALL|AMD|AOA|AZN|BAM|BBD|BDT|BGN|BHD|BMD|BND|BOB|BSD|BWP|BYN|CRC|DOP|DZD|EGP|ETB|FJD|GEL|GHS|GTQ|HNL|"
+    "HRK|IQD|IRR|ISK|JMD|JOD|KES|KHR|KWD|KYD|KZT|LAK|LBP|LKR|MAD|MDL|MKD|MMK|MNT|MOP|MUR|MWK|MZN|NAD|NGN|NPR|"
+    "OMR|PAB|PEN|PGK|PKR|PYG|QAR|RSD|RWF|TND|TTD|TZS|UAH|UGX|UYU|UZS|VES|XAF|XCD|XOF|ZMW|ZWG";
+constexpr std::string_view kCurrencyWords =
+    "dollar|euro|yen|pound|pence|sterling|franc|franken|yuan|renminbi|rupee|rupiah|won|kron[aeo][rn]?|peso|"
+    "real|"
+    "rand|lira|rouble|ruble|zloty|forint|koruna|shekel|dirham|dinar|riyal|baht|ringgit|naira|shilling";
 constexpr std::size_t kMostCurrencies = 200;
 /// Two prices of one record are seldom further apart.
 constexpr double kMostApart = 10;
@@ -79,13 +88,25 @@ struct RuleColumn {
   }
 
   [[nodiscard]] bool has_several_currencies() const {
-    static const RE2 kKnown(fmt::format("(?i){}|{}|[$€£¥]", kCurrencyCodes, kRarerCodes));
-    static const RE2 kCode("[A-Za-z]{3}|[$€£¥]");
+    static const RE2 kKnown(fmt::format("(?i){}|{}|{}|[$€£¥]|(.* )?({})s?", kCurrencyCodes, kRarerCodes,
+                                        kRarestCodes, kCurrencyWords));
+    static const RE2 kCode(fmt::format("(?i)[a-z]{{3}}|[$€£¥]|(.* )?({})s?", kCurrencyWords));
+    static const RE2 kHeader("(?i)currency|ccy|crncy|währung|waehrung");
+    static const RE2 kWord(R"(\D*\pL\D*)");
     const auto count = [&](const RE2& pattern) {
       return std::ranges::count_if(texts,
                                    [&](const std::string& text) { return RE2::FullMatch(text, pattern); });
     };
-    return count(kCode) > 1 && 2 * count(kKnown) >= std::ssize(texts);
+    return (count(kCode) > 1 && 2 * count(kKnown) >= std::ssize(texts)) ||
+           (RE2::PartialMatch(field->name, kHeader) && count(kWord) > 1);
+  }
+
+  /// As a German Valuta does.
+  [[nodiscard]] bool holds_dates() const {
+    static const RE2 kDate(R"(\d{1,4}[./-]\d\d?[./-]\d{2,4}|20\d{6})");
+    const auto is_date = [](const std::string& text) { return RE2::FullMatch(text, kDate); };
+    if (range) return is_date(std::to_string(range->first)) && is_date(std::to_string(range->second));
+    return !texts.empty() && std::ranges::all_of(texts, is_date);
   }
 
   void describe(std::string_view role, Notes& notes) const {
@@ -289,18 +310,18 @@ DraftedRules draft_valuation(const importer::InputFile& file, const importer::So
       return propose_none("another column may be meant in place of " +
                           in_quotes(columns->front().field->name));
   }
-  RuleColumns others = named.empty() && currencies.empty() ? text_columns(source, schema) : RuleColumns();
+  RuleColumns others = named.empty() ? text_columns(source, schema) : RuleColumns();
   const PoundPrices pounds = study_columns(file, source, prices, currencies, multipliers, others);
-  if (const auto mixed = std::ranges::find_if(others, &RuleColumn::has_several_currencies);
-      mixed != others.end())
+  if (std::ranges::all_of(currencies, &RuleColumn::holds_dates)) currencies.clear();
+  const auto mixed = std::ranges::find_if(others, &RuleColumn::has_several_currencies);
+  if (currencies.empty() && mixed != others.end())
     return propose_none(in_quotes(mixed->field->name) + " has several currencies, which may be the price's");
   prices = without_strays(prices);
   nlohmann::ordered_json rules = {{"price", nlohmann::json::array()},
                                   {"no_value", nlohmann::ordered_json::array({"0"})}};
   const RuleColumn* currency = currencies.empty() ? nullptr : currencies.data();
-  const std::string doubt =
-      named.empty() || named == "GBP" ? doubt_on_currency(source, prices, currency) : "";
-  if (!doubt.empty()) return propose_none(doubt);
+  const std::string doubt = doubt_on_currency(source, prices, currency);
+  if (!doubt.empty() && (named.empty() || named == "GBP")) return propose_none(doubt);
   if (named.empty() && currency != nullptr && currency->field->type != FieldType::kText)
     return propose_none(in_quotes(currency->field->name) + " holds no currencies' codes");
   if (!multipliers.empty() &&

@@ -415,6 +415,33 @@ TEST_F(Draft, OverlooksNoColumnOfSeveralCurrencies) {
   EXPECT_NE(rules_for("Ticker,Price,Country\nAAA,70.5,USA\nBBB,55.2,JPN\n"), "");
 }
 
+TEST_F(Draft, OverlooksNoRareOrSpelledOutCurrencies) {
+  for (const char* rest :
+       {"Local Currency\nAAA,70.5,NGN\nBBB,55.2,KES\n", "Listed in\nAAA,70.5,NGN\nBBB,55.2,KES\n",
+        "Listed in\nAAA,70.5,US Dollar\nBBB,55.2,Japanese Yen\n",
+        "Local Ccy\nAAA,70.5,Tenge\nBBB,55.2,Som\n"})
+    EXPECT_EQ(rules_for(std::string("Ticker,Price,") + rest), "") << rest;
+  EXPECT_NE(rules_for("Ticker,Price,Name\nAAA,70.5,Family Dollar\nBBB,55.2,Beta\n"), "");
+  EXPECT_NE(rules_for("Ticker,Price,Currency,Market Currency\nAAA,70.5,USD,USD\nBBB,55.2,USD,JPY\n"), "");
+}
+
+TEST_F(Draft, TakesNoValueDateForACurrency) {
+  for (const char* day : {"08.01.2027", "20270108"}) {
+    const std::string rules = rules_for(fmt::format("Symbol;Kurs;Valuta\nAAA;70,5;{0}\nBBB;55,2;{0}\n", day));
+    EXPECT_THAT(rules, HasSubstr("Kurs")) << day;
+    EXPECT_THAT(rules, testing::Not(HasSubstr("Valuta"))) << day;
+  }
+  EXPECT_EQ(rules_for("Symbol;Kurs;Valuta;Notiert\nAAA;70,5;08.01.2027;USD\nBBB;55,2;08.01.2027;JPY\n"), "");
+}
+
+TEST_F(Draft, TakesNoDescriptionThatCountsDaysForSteady) {
+  std::string text = "symbol,Description,CRNCY,last\n";
+  for (int row = 0; row < 20; ++row)
+    text += fmt::format("K{0},Call with {1} days,EUR,{1}.5\n", row, 50 + row);
+  drafted(text);
+  expect_failure("it is steady", [&] { EXPECT_THAT(steady(), ElementsAre("CRNCY")) << "it is steady"; });
+}
+
 TEST_F(Draft, TakesNoOtherFigureForAPrice) {
   for (const char* header : {"Price Chg", "price_low"})
     EXPECT_EQ(rules_for(fmt::format("Ticker,{}\nAAA,70.5\nBBB,55.2\n", header)), "") << header;
