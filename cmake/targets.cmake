@@ -25,6 +25,8 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
   # GCC 12 raises these falsely inside std::string and std::variant.
   add_compile_options(-Wno-restrict -Wno-maybe-uninitialized)
 endif()
+# A joined source names its files by absolute paths, which would otherwise keep checkouts from sharing ccache.
+add_compile_options(-fmacro-prefix-map=${PROJECT_SOURCE_DIR}/=)
 add_link_options(-fuse-ld=mold -Wl,--as-needed)
 
 set(KESTREL_SANITIZE "" CACHE STRING "What to give -fsanitize, such as address,undefined or thread")
@@ -91,6 +93,12 @@ function(kestrel_long_test name)
   set_tests_properties(${name} PROPERTIES COST 100 LABELS long)
 endfunction()
 
+# Compiles the target's sources several at a time, so that their headers are parsed once. The libraries under
+# src/ stay by file, so that a missing include shows.
+function(kestrel_join_sources target)
+  set_target_properties(${target} PROPERTIES UNITY_BUILD ON)
+endfunction()
+
 # Builds the current folder as the library kestrel_<name>, and its *_test.cpp files as the test <name>_test.
 # LINKS names CMake targets, PACKAGES names pkg-config modules, and TEST_LINKS what the tests alone need.
 # TEST_SHARDS divides a long test program in simulated time among that many runs, which then go side by side.
@@ -102,6 +110,9 @@ function(kestrel_part name)
   if(sources)
     add_library(kestrel_${name} STATIC ${sources})
     set(scope PUBLIC)
+    if(CMAKE_CURRENT_SOURCE_DIR MATCHES "^${PROJECT_SOURCE_DIR}/lab/")
+      kestrel_join_sources(kestrel_${name})
+    endif()
   else()
     add_library(kestrel_${name} INTERFACE)
     set(scope INTERFACE)
@@ -117,6 +128,7 @@ function(kestrel_part name)
   endif()
   if(tests AND NOT KESTREL_TERMINAL_ONLY)
     add_executable(${name}_test ${tests})
+    kestrel_join_sources(${name}_test)
     target_link_libraries(${name}_test kestrel_${name} ${part_TEST_LINKS} GTest::gmock GTest::gtest_main)
     target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests/support)
     if(part_TEST_SHARDS)

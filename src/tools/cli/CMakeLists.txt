@@ -1,5 +1,6 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(kestrel ${sources})
+kestrel_join_sources(kestrel)
 pkg_check_modules(cli_packages REQUIRED IMPORTED_TARGET CLI11 simdjson spdlog)
 # As shared libraries, gRPC's fifty take half the time of a `kestrel read`, which uses none of them.
 pkg_check_modules(rpc REQUIRED grpc++ protobuf)
