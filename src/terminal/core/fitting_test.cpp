@@ -4,11 +4,11 @@
 #include <numeric>
 
 #include "terminal/core/test_rig.h"
+#include "terminal/core/test_traffic.h"
 
 namespace kestrel::terminal_testing {
 namespace {
 
-constexpr std::size_t kRecords = 20'000;
 constexpr std::size_t kInBatch = 100;
 
 using Words = std::vector<std::string>;
