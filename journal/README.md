@@ -107,6 +107,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [restore-at-once](restore-at-once.md) | Have a restore act on the running servers, so that no clock decides what it discards. | |
 | [sites-and-silent-voters](sites-and-silent-voters.md) | Acknowledge what two sites hold, judge a disk by its own syncs, and remove silent voters, so that a restart after a loss needs no operator. | |
 | [impossible-promises](impossible-promises.md) | Prove that no program can mend three known issues, and state them as limits. | |
+| [limits-and-bugs](limits-and-bugs.md) | Move to the promises only those known issues whose proof a second reader could not break. Six cases stayed bugs. | |
 | [feed-time](feed-time.md) | Keep a clock that can go back, under a stamp that cannot. A feed recovers from wrong clocks by itself. | |
 | [two-sites](two-sites.md) | Let the smaller of two sites go on with a shorter list of servers, which no disk keeps. | |
 | [keys-and-sites](keys-and-sites.md) | Remember the highest key and lineage, so that a server which terminals would ignore refuses writes. | |
