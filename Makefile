@@ -3,19 +3,26 @@ SHELL := /bin/bash
 JOBS ?= $(shell tools/job-count 1500)
 export JOBS
 PYTHON := /usr/bin/python3
-# $(call pytest,WORKERS,MARKS)
-pytest = $(PYTHON) -m pytest -q -rfEs -p no:cacheprovider -n $(1) --dist loadgroup --durations 10 -m '$(2)' tests
+# These narrow the stages, and tools/check sets them. Empty ones mean everything.
+FOLDERS ?=
+PARTS ?=
+FILES ?=
+SEED_COUNT ?= 200
+LAST_RELEASE := bfdabda4
+PLANT ?= --since $(LAST_RELEASE) --most 12
+# $(call pytest,WORKERS,MARKS). It gives 5 if the chosen files have no test with those marks.
+pytest = $(PYTHON) -m pytest -q -rfEs -p no:cacheprovider -n $(1) --dist loadgroup --durations 10 -m '$(2)' \
+  $(3) $(if $(FILES),$(FILES) || (($$? == 5)),tests)
 # Most end-to-end tests keep half a core busy, and a plain and a sanitized run go side by side.
-TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 1) / 2 )))
+TEST_JOBS ?= $(if $(FILES),$(JOBS),$(shell echo $$(( ($(JOBS) + 1) / 2 ))))
 REAL_TIME_JOBS ?= $(shell echo $$(( ($(JOBS) + 2) / 3 )))
 ORDINARY := not real_time and not packaged
-REAL_TIME_PARTS := cluster resp runtime sharing
-REAL_TIME_UNITS := '^($(subst $() ,|,$(REAL_TIME_PARTS)))$$'
 # These test the lab, the tools and other programs than `kestrel`, so the sanitizers would add only time.
 # They cannot run at all in `no_descriptors`, and `body_memory` would measure their memory.
 # `open_read_faults` needs large markets, and its terminals are not sanitized anyway.
 UNSANITIZED := audit bench body_memory demo layering machines_trial no_descriptors open_read_faults python_package stages supervisor_model tidy traders_page
-sanitized_pytest = KESTREL_PROGRAM=$(CURDIR)/build/sanitize/kestrel $(pytest) $(UNSANITIZED:%=--ignore tests/end_to_end/test_%.py)
+sanitized_pytest = KESTREL_PROGRAM=$(CURDIR)/build/sanitize/kestrel \
+  $(call pytest,$(1),$(2),$(UNSANITIZED:%=--ignore tests/end_to_end/test_%.py))
 
 # These keep the most threads busy, so `make races` runs them.
 THREADED := everything_at_once publisher_access server_restarts takeover terminal_http two_lines
@@ -25,14 +32,15 @@ export ASAN_OPTIONS ?= handle_sigill=1
 FUZZER := $(ADDRESS),fuzzer-no-link
 CONFIGURE := cmake -S . -G Ninja --log-level=WARNING
 NINJA := ninja -j$(JOBS) -k 0
-CTEST := ctest -j$(JOBS) --output-on-failure --no-tests=error
+CTEST := ctest -j$(JOBS) --output-on-failure \
+  $(if $(PARTS),-R '^($(subst $() ,|,$(PARTS)))(_[0-9]+)?$$',--no-tests=error)
 # $(call sanitized,FOLDER,SANITIZERS,TARGETS). The plain build shows that each file compiles alone, so these join them.
 sanitized = CC=clang-16 CXX=clang++-16 $(CONFIGURE) -B $(1) -DKESTREL_SANITIZE=$(2) \
   -DCMAKE_UNITY_BUILD=ON -DCMAKE_UNITY_BUILD_BATCH_SIZE=16 && $(NINJA) -C $(1) $(3)
 
 .PHONY: all setup programs everything test lint tidy unit seeds ioredis end-to-end real-time real-time-unit package-tests \
         sanitize sanitized-program sanitized-build sanitized-unit sanitized-end-to-end sanitized-real-time \
-        sanitized-real-time-unit fuzz-build fuzz races planted-sample planted-bugs upgrades release-samples demo package clean
+        sanitized-real-time-unit fuzz-build fuzz races planted-changed planted-bugs upgrades release-samples demo package clean
 
 all: setup
 	$(CONFIGURE) -B build
@@ -43,10 +51,10 @@ setup:
 
 programs: setup
 	$(CONFIGURE) -B build
-	$(NINJA) -C build programs $(REAL_TIME_PARTS:=_test)
+	$(NINJA) -C build programs
 
 everything: programs
-	$(NINJA) -C build
+	$(NINJA) -C build $(PARTS:=_test)
 
 test:
 	@tools/stages
@@ -55,14 +63,14 @@ lint: setup
 	tools/lint
 
 tidy: setup
-	tools/tidy
+	tools/tidy $(FOLDERS)
 
 unit: everything
-	$(CTEST) --test-dir build -E $(REAL_TIME_UNITS)
+	$(CTEST) --test-dir build -LE real_time
 
 # About four minutes on two cores.
 seeds: programs
-	build/kestrel-lab simulate --count 200 --jobs $(JOBS)
+	build/kestrel-lab simulate --count $(SEED_COUNT) --jobs $(JOBS)
 
 # Debian has no ioredis. Without npm, the tests of that client are skipped.
 ioredis: setup
@@ -74,8 +82,8 @@ end-to-end: programs ioredis
 real-time: programs
 	$(call pytest,$(REAL_TIME_JOBS),real_time)
 
-real-time-unit: programs
-	$(CTEST) --test-dir build -R $(REAL_TIME_UNITS)
+real-time-unit: everything
+	$(CTEST) --test-dir build -L real_time
 
 package-tests: package
 	CMAKE_BUILD_PARALLEL_LEVEL=$$(( $(JOBS) < 8 ? $(JOBS) : 8 )) $(call pytest,2,packaged)
@@ -84,13 +92,13 @@ sanitize:
 	@tools/stages sanitized-unit sanitized-end-to-end sanitized-real-time sanitized-real-time-unit
 
 sanitized-program: setup
-	$(call sanitized,build/sanitize,$(ADDRESS),kestrel $(REAL_TIME_PARTS:=_test))
+	$(call sanitized,build/sanitize,$(ADDRESS),kestrel)
 
 sanitized-build: sanitized-program
 	$(NINJA) -C build/sanitize tests
 
 sanitized-unit: sanitized-build
-	$(CTEST) --test-dir build/sanitize -E $(REAL_TIME_UNITS)
+	$(CTEST) --test-dir build/sanitize -LE real_time
 
 sanitized-end-to-end: programs sanitized-program ioredis
 	$(call sanitized_pytest,$(TEST_JOBS),$(ORDINARY))
@@ -98,8 +106,8 @@ sanitized-end-to-end: programs sanitized-program ioredis
 sanitized-real-time: programs sanitized-program
 	$(call sanitized_pytest,$(REAL_TIME_JOBS),real_time)
 
-sanitized-real-time-unit: sanitized-program
-	$(CTEST) --test-dir build/sanitize -R $(REAL_TIME_UNITS)
+sanitized-real-time-unit: sanitized-build
+	$(CTEST) --test-dir build/sanitize -L real_time
 
 # A build of its own, since the fuzzers' counters would halve the speed of every other test.
 fuzz-build: setup
@@ -115,8 +123,8 @@ races: everything
 	$(CTEST) --test-dir build/races -LE long
 	KESTREL_PROGRAM=$(CURDIR)/build/races/kestrel $(PYTHON) -m pytest -q -n $(REAL_TIME_JOBS) --dist loadgroup $(THREADED:%=tests/end_to_end/test_%.py)
 
-planted-sample: everything
-	env -C tests $(PYTHON) -m planted_bugs --jobs $(JOBS) --sample 12
+planted-changed: programs
+	env -C tests $(PYTHON) -m planted_bugs --jobs $(JOBS) $(PLANT)
 
 # `make planted-bugs ONLY=P5` plants those whose promise or name matches. Building first fills ccache for its copies.
 planted-bugs: everything

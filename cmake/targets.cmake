@@ -95,9 +95,15 @@ endfunction()
 
 # Compiles the target's sources several at a time, so that their headers are parsed once. The libraries under
 # src/ stay by file, so that a missing include shows.
+option(KESTREL_JOIN_SOURCES "Join the sources of the tests, the lab and the commands" ON)
 function(kestrel_join_sources target)
-  set_target_properties(${target} PROPERTIES UNITY_BUILD ON)
+  if(KESTREL_JOIN_SOURCES)
+    set_target_properties(${target} PROPERTIES UNITY_BUILD ON)
+  endif()
 endfunction()
+
+# The tests of these start real servers, sockets or terminals, so a busy machine could fail them.
+set(KESTREL_REAL_TIME_PARTS cluster resp runtime sharing)
 
 # Builds the current folder as the library kestrel_<name>, and its *_test.cpp files as the test <name>_test.
 # LINKS names CMake targets, PACKAGES names pkg-config modules, and TEST_LINKS what the tests alone need.
@@ -140,6 +146,9 @@ function(kestrel_part name)
       endforeach()
     else()
       kestrel_test(${name} ${name}_test)
+      if(name IN_LIST KESTREL_REAL_TIME_PARTS)
+        set_tests_properties(${name} PROPERTIES LABELS real_time)
+      endif()
     endif()
     add_dependencies(tests ${name}_test)
   endif()

@@ -1,5 +1,6 @@
 """What the whole run needs before its workers start. They inherit it."""
 
+import os
 import signal
 
 import pytest
@@ -13,3 +14,6 @@ def pytest_configure(config: pytest.Config) -> None:
     # A shell's background job ignores Ctrl-C, and would hand that on to the programs under test.
     signal.signal(signal.SIGINT, signal.default_int_handler)
     become_root()
+    # Some tests run make, or the tools that it runs, and must not take over this run's choices.
+    for name in ("MAKEFLAGS", "FOLDERS", "PARTS", "FILES", "SEED_COUNT", "PLANT"):
+        os.environ.pop(name, None)

@@ -31,6 +31,7 @@ def test_a_failure_stops_only_the_stages_that_need_it(tmp_path, room):
         "sanitized-build": "FAILED",
         "real-time": "FAILED",
         "sanitized-unit": "NOT RUN",
+        "sanitized-real-time-unit": "NOT RUN",
         "all": "FAILED",
     }
 
@@ -52,7 +53,7 @@ tidy:
 
 
 def test_real_servers_wait_for_the_builds_and_the_unit_tests(tmp_path):
-    computing = "unit sanitized-unit fuzz seeds planted-sample package"
+    computing = "unit sanitized-unit fuzz seeds planted-changed package"
     rules = f"""{computing}:
 \tsleep 1; touch $@.done
 end-to-end sanitized-end-to-end real-time real-time-unit package-tests:

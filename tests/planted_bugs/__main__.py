@@ -9,9 +9,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from planted_bugs.catalogue import Bug, complaints, draw, read_bugs
+from planted_bugs.catalogue import Bug, complaints, is_quick, read_bugs
+from planted_bugs.changes import touched_since
 from planted_bugs.scratch_tree import ScratchTree
-from rig.programs import ROOT, Failure, run
+from rig.programs import Failure
 
 # Most bugs compile one file and run one test, so each core gets a tree. Only a bug in a header needs more.
 JOBS_FOR_A_TREE = 4
@@ -65,7 +66,10 @@ def main() -> None:
     parser.add_argument("only", nargs="?", default="", help="a pattern for a bug's promise and name")
     parser.add_argument("--check", action="store_true", help="only check that each text and test exists")
     parser.add_argument("--jobs", type=int, default=1, help="how many cores to keep busy")
-    parser.add_argument("--sample", type=int, help="plant only this many quick ones, chosen by the commit")
+    parser.add_argument("--since", metavar="COMMIT", help="plant the quick ones whose source or test changed")
+    parser.add_argument(
+        "--most", type=int, help="plant no more than this many, the nearest to a change first"
+    )
     options = parser.parse_args()
     bugs = [bug for bug in read_bugs() if re.search(options.only, str(bug))]
     if not bugs:
@@ -74,9 +78,12 @@ def main() -> None:
         sys.exit("\n".join([*outdated, "Point these bugs at today's code: see docs/testing.md"]))
     if options.check:
         return
-    if options.sample:
-        bugs = draw(bugs, options.sample, run("git", "rev-parse", "HEAD", cwd=ROOT).stdout)
-    caught = plant_all(bugs, options.jobs)
+    if options.since:
+        touched = touched_since(options.since, bugs)
+        bugs = list(filter(is_quick, touched))
+        print(f"The change touches {len(touched)} bugs, and {len(bugs)} of them are quick.", flush=True)
+    bugs = bugs[: options.most]
+    caught = plant_all(bugs, options.jobs) if bugs else 0
     print(f"{caught} of {len(bugs)} planted bugs were caught")
     sys.exit(0 if caught == len(bugs) else 1)
 

@@ -1,7 +1,6 @@
 """Reads the planted bugs, and finds each one's text and test in today's tree."""
 
 import functools
-import random
 import re
 import tomllib
 from dataclasses import dataclass
@@ -27,9 +26,14 @@ def source_of(file: Path) -> str:
     return (ROOT / file).read_text()
 
 
+@functools.cache
+def files_ending(ending: str) -> list[Path]:
+    return [file for file in tree_files() if file.match(ending)]
+
+
+@functools.cache
 def only_file_with(pattern: re.Pattern[str], ending: str, what: str) -> Path:
-    candidates = (file for file in tree_files() if file.match(ending))
-    found = [file for file in candidates for _ in pattern.finditer(source_of(file))]
+    found = [file for file in files_ending(ending) for _ in pattern.finditer(source_of(file))]
     if len(found) != 1:
         raise OutOfDate(f"{what} must be in {ending} once, and is there {len(found)} times")
     return found[0]
@@ -47,6 +51,11 @@ class Bug:
     test: str
     """GoogleTest's `Suite.Name`, or the name of a pytest function."""
 
+    @classmethod
+    def all_in(cls, file: Path, text: str) -> list["Bug"]:
+        """Each file is named for a promise."""
+        return [cls(file.stem, **bug) for bug in tomllib.loads(text).get("bug", [])]
+
     def __str__(self) -> str:
         return f"{self.promise} {self.name}"
 
@@ -58,6 +67,13 @@ class Bug:
     def pattern(self) -> re.Pattern[str]:
         return re.compile(r"\s+".join(map(re.escape, self.find.split())))
 
+    @property
+    def test_pattern(self) -> re.Pattern[str]:
+        if self.end_to_end:
+            return re.compile(rf"def {self.test}\(")
+        suite, name = self.test.split(".")
+        return re.compile(rf"TEST(?:_[FP])?\({suite},\s+{name}\)")
+
     def source_file(self) -> Path:
         return only_file_with(self.pattern, self.file, "its text")
 
@@ -65,27 +81,18 @@ class Bug:
         return self.pattern.sub(lambda _: self.replace, source_of(self.source_file()))
 
     def test_file(self) -> Path:
-        if self.end_to_end:
-            return only_file_with(re.compile(rf"def {self.test}\("), "test_*.py", self.test)
-        suite, name = self.test.split(".")
-        return only_file_with(re.compile(rf"TEST(?:_[FP])?\({suite},\s+{name}\)"), "*_test.cpp", self.test)
+        return only_file_with(self.test_pattern, "test_*.py" if self.end_to_end else "*_test.cpp", self.test)
 
 
 def read_bugs() -> list[Bug]:
-    """Each file is named for a promise."""
     files = (file for file in sorted(tree_files()) if file.match("planted_bugs/*.toml"))
-    return [Bug(file.stem, **bug) for file in files for bug in tomllib.loads(source_of(file))["bug"]]
+    return [bug for file in files for bug in Bug.all_in(file, source_of(file))]
 
 
 def is_quick(bug: Bug) -> bool:
     """A bug in a header rebuilds much of the tree. A test in real time fails by waiting out a deadline."""
     real_time = bug.end_to_end or REAL_TIME_RIGS.search(source_of(bug.test_file()))
     return not real_time and bug.source_file().suffix == ".cpp"
-
-
-def draw(bugs: list[Bug], count: int, seed: str) -> list[Bug]:
-    quick = list(filter(is_quick, bugs))
-    return random.Random(seed).sample(quick, min(count, len(quick)))
 
 
 def complaints(bugs: list[Bug]) -> list[str]:

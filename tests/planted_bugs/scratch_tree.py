@@ -1,7 +1,6 @@
 """A copy of the tree with a build of its own, in which one bug at a time is planted."""
 
 import contextlib
-import json
 import os
 import re
 import shutil
@@ -65,6 +64,5 @@ class ScratchTree:
         return done
 
     def _program_with(self, test_file: Path) -> str:
-        commands = json.loads((self.build / "compile_commands.json").read_text())
-        (command,) = (each["command"] for each in commands if each["file"] == str(self.folder / test_file))
-        return str(re.findall(r"CMakeFiles/([\w-]+)\.dir/", command)[0])
+        (part,) = re.findall(r"kestrel_part\((\w+)", source_of(test_file.with_name("CMakeLists.txt")))
+        return f"{part}_test"
