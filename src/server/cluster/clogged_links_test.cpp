@@ -32,13 +32,14 @@ class CloggedLinks : public testing::Test {
     const std::vector<char> bytes(1000);
     return send(accepted_.get(), bytes.data(), bytes.size(), 0) > 0;
   }
-  /// A late acknowledgement can make room again.
+  /// A late acknowledgement can make room again, so the first sight of the clog counts.
   bool fills() {
-    for (int round = 0; round < 100 && !has_clogged_link(port_); ++round) {
+    for (int round = 0; round < 100; ++round) {
       while (send_more()) {
       }
+      if (has_clogged_link(port_)) return true;
     }
-    return has_clogged_link(port_);
+    return false;
   }
 
   os::Descriptor listener_{socket(AF_INET, SOCK_STREAM, 0), "no socket"};
