@@ -10,17 +10,18 @@ FILES ?=
 SEED_COUNT ?= 200
 LAST_RELEASE := bfdabda4
 PLANT ?= --since $(LAST_RELEASE) --most 12
-# $(call pytest,WORKERS,MARKS). It gives 5 if the chosen files have no test with those marks.
-pytest = $(PYTHON) -m pytest -q -rfEs -p no:cacheprovider -n $(1) --dist loadgroup --durations 10 -m '$(2)' \
-  $(3) $(if $(FILES),$(FILES) || (($$? == 5)),tests)
-# Most end-to-end tests keep half a core busy, and a plain and a sanitized run go side by side.
-TEST_JOBS ?= $(if $(FILES),$(JOBS),$(shell echo $$(( ($(JOBS) + 1) / 2 ))))
-REAL_TIME_JOBS ?= $(shell echo $$(( ($(JOBS) + 2) / 3 )))
-ORDINARY := not real_time and not packaged
+# $(call pytest,WORKERS,MARKS,OPTIONS,WRAPPER). It gives 5 if the chosen files have no test with those marks.
+pytest = KESTREL_FAILURES=$(CURDIR)/build/stages/$@ $(4) $(PYTHON) -m pytest -q -rfEs -p no:cacheprovider -n $(1) \
+  --dist loadgroup --durations 10 -m '$(2)' $(3) $(if $(FILES),$(FILES) || (($$? == 5)),tests)
+# $(call per_four,N) is N for every four cores, rounded up. An end-to-end test keeps about half a core busy.
+per_four = $(shell echo $$(( ($(JOBS) * $(1) + 3) / 4 )))
+# What one program with many threads may take, if other stages run beside it.
+SHARE = $(if $(KESTREL_SLOTS),$(call per_four,1),$(JOBS))
+ORDINARY := not real_time and not packaged and not computing
 # These test the lab, the tools and other programs than `kestrel`, so the sanitizers would add only time.
 # They cannot run at all in `no_descriptors`, and `body_memory` would measure their memory.
 # `open_read_faults` needs large markets, and its terminals are not sanitized anyway.
-UNSANITIZED := audit bench body_memory demo layering machines_trial no_descriptors open_read_faults python_package stages supervisor_model tidy traders_page
+UNSANITIZED := audit bench body_memory demo machines_trial no_descriptors open_read_faults python_package traders_page
 sanitized_pytest = KESTREL_PROGRAM=$(CURDIR)/build/sanitize/kestrel \
   $(call pytest,$(1),$(2),$(UNSANITIZED:%=--ignore tests/end_to_end/test_%.py))
 
@@ -38,7 +39,8 @@ CTEST := ctest -j$(JOBS) --output-on-failure \
 sanitized = CC=clang-16 CXX=clang++-16 $(CONFIGURE) -B $(1) -DKESTREL_SANITIZE=$(2) \
   -DCMAKE_UNITY_BUILD=ON -DCMAKE_UNITY_BUILD_BATCH_SIZE=16 && $(NINJA) -C $(1) $(3)
 
-.PHONY: all setup programs everything test lint tidy unit seeds ioredis end-to-end real-time real-time-unit package-tests \
+.PHONY: all setup programs everything test lint tidy unit seeds ioredis tool-tests packages \
+        end-to-end real-time real-time-unit package-tests \
         sanitize sanitized-program sanitized-build sanitized-unit sanitized-end-to-end sanitized-real-time \
         sanitized-real-time-unit fuzz-build fuzz races planted-changed planted-bugs upgrades release-samples demo package clean
 
@@ -60,7 +62,7 @@ test:
 	@tools/stages
 
 lint: setup
-	tools/lint
+	cmake/slot tools/lint
 
 tidy: setup
 	tools/tidy $(FOLDERS)
@@ -70,23 +72,30 @@ unit: everything
 
 # About four minutes on two cores.
 seeds: programs
-	build/kestrel-lab simulate --count $(SEED_COUNT) --jobs $(JOBS)
+	cmake/slot -n $(SHARE) build/kestrel-lab simulate --count $(SEED_COUNT) --jobs $(SHARE)
 
 # Debian has no ioredis. Without npm, the tests of that client are skipped.
 ioredis: setup
 	-! command -v npm || test -d tests/end_to_end/ioredis/node_modules || npm install --prefix tests/end_to_end/ioredis --no-package-lock --no-audit
 
+tool-tests: programs
+	$(call pytest,$(SHARE),computing,,cmake/slot -n $(SHARE))
+
 end-to-end: programs ioredis
-	$(call pytest,$(TEST_JOBS),$(ORDINARY))
+	$(call pytest,$(call per_four,3),$(ORDINARY))
 
 real-time: programs
-	$(call pytest,$(REAL_TIME_JOBS),real_time)
+	$(call pytest,$(call per_four,2),real_time)
 
 real-time-unit: everything
 	$(CTEST) --test-dir build -L real_time
 
-package-tests: package
-	CMAKE_BUILD_PARALLEL_LEVEL=$$(( $(JOBS) < 8 ? $(JOBS) : 8 )) $(call pytest,2,packaged)
+packages: programs
+	packaging/build-packages
+
+# One at a time, since each compiles on every core.
+package-tests: packages
+	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) $(call pytest,0,packaged)
 
 sanitize:
 	@tools/stages sanitized-unit sanitized-end-to-end sanitized-real-time sanitized-real-time-unit
@@ -101,10 +110,10 @@ sanitized-unit: sanitized-build
 	$(CTEST) --test-dir build/sanitize -LE real_time
 
 sanitized-end-to-end: programs sanitized-program ioredis
-	$(call sanitized_pytest,$(TEST_JOBS),$(ORDINARY))
+	$(call sanitized_pytest,$(call per_four,3),$(ORDINARY))
 
 sanitized-real-time: programs sanitized-program
-	$(call sanitized_pytest,$(REAL_TIME_JOBS),real_time)
+	$(call sanitized_pytest,$(call per_four,1),real_time)
 
 sanitized-real-time-unit: sanitized-build
 	$(CTEST) --test-dir build/sanitize -L real_time
@@ -121,7 +130,7 @@ races: export TSAN_OPTIONS = suppressions=$(CURDIR)/tests/races/libraries.supp
 races: everything
 	$(call sanitized,build/races,thread,kestrel tests)
 	$(CTEST) --test-dir build/races -LE long
-	KESTREL_PROGRAM=$(CURDIR)/build/races/kestrel $(PYTHON) -m pytest -q -n $(REAL_TIME_JOBS) --dist loadgroup $(THREADED:%=tests/end_to_end/test_%.py)
+	KESTREL_PROGRAM=$(CURDIR)/build/races/kestrel $(PYTHON) -m pytest -q -n $(call per_four,1) --dist loadgroup $(THREADED:%=tests/end_to_end/test_%.py)
 
 planted-changed: programs
 	env -C tests $(PYTHON) -m planted_bugs --jobs $(JOBS) $(PLANT)
@@ -143,8 +152,7 @@ release-samples: everything
 demo: all
 	@$(PYTHON) tools/demo.py
 
-package: programs
-	packaging/build-packages
+package: packages
 
 clean:
 	rm -rf build

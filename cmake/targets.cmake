@@ -9,9 +9,11 @@ if(NOT CMAKE_BUILD_TYPE)
 endif()
 set(CMAKE_CXX_FLAGS_RELEASE "-O2")
 
+set(KESTREL_SLOT bash ${CMAKE_CURRENT_LIST_DIR}/slot)
+set(CMAKE_CXX_COMPILER_LAUNCHER ${KESTREL_SLOT})
 find_program(CCACHE ccache)
 if(CCACHE)
-  set(CMAKE_CXX_COMPILER_LAUNCHER ${CMAKE_COMMAND} -E env CCACHE_BASEDIR=${PROJECT_SOURCE_DIR} ${CCACHE})
+  list(APPEND CMAKE_CXX_COMPILER_LAUNCHER env CCACHE_BASEDIR=${PROJECT_SOURCE_DIR} ${CCACHE})
 endif()
 
 find_package(PkgConfig REQUIRED)
@@ -79,17 +81,18 @@ function(kestrel_embed target output)
 endfunction()
 
 # Gives ctest a command to run, with a timeout that allows for the sanitizers on two cores.
+# That starts once the command has a slot. The second one is for a command whose children outlive it.
 function(kestrel_test name)
-  add_test(NAME ${name} COMMAND ${ARGN})
-  set_tests_properties(${name} PROPERTIES TIMEOUT 1200)
+  add_test(NAME ${name} COMMAND ${KESTREL_SLOT} timeout --foreground --verbose --signal=KILL 1200 ${ARGN})
+  set_tests_properties(${name} PROPERTIES TIMEOUT 3600)
   if("$ENV{CI}" STREQUAL "true")
     set_tests_properties(${name} PROPERTIES FAIL_REGULAR_EXPRESSION "\\[  SKIPPED \\];YOU HAVE [0-9]+ DISABLED")
   endif()
 endfunction()
 
-# The same for a long command that owns no clock. It starts before the others, and gives way to them.
+# The same for a long command that owns no clock. It starts before the others.
 function(kestrel_long_test name)
-  kestrel_test(${name} nice -n 10 ${ARGN})
+  kestrel_test(${name} ${ARGN})
   set_tests_properties(${name} PROPERTIES COST 100 LABELS long)
 endfunction()
 
@@ -145,7 +148,7 @@ function(kestrel_part name)
           ENVIRONMENT "GTEST_TOTAL_SHARDS=${part_TEST_SHARDS};GTEST_SHARD_INDEX=${index}")
       endforeach()
     else()
-      kestrel_test(${name} ${name}_test)
+      kestrel_test(${name} $<TARGET_FILE:${name}_test>)
       if(name IN_LIST KESTREL_REAL_TIME_PARTS)
         set_tests_properties(${name} PROPERTIES LABELS real_time)
       endif()

@@ -6,12 +6,14 @@ import json
 import os
 import shutil
 import sys
+import tempfile
 from pathlib import Path
 
 import pytest
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 
+import surroundings
 from harness import BUILD, RECORDS, SCHEMA, SHARED_DATA, Feed
 from rig.network import enter_mount_namespace, enter_network_namespace
 from rig.programs import run
@@ -31,9 +33,17 @@ LONGEST_FILES = """audit plan machines_trial importing traders_page supervisor_m
     current_valuations demo layering publisher_access library_use""".split()
 # tests/pytest.ini explains the marks. A test that needs `quiet_disk` keeps real time too.
 MARKED_FILES = {
-    "real_time": "audit bench closed_connections crowded_ports everything_at_once takeover".split(),
+    "real_time": """audit bench closed_connections crowded_ports everything_at_once failing_destinations
+        takeover witnesses""".split(),
     "packaged": ["library_use", "packages"],
+    "computing": "check layering stages supervisor_model surroundings tidy".split(),
+    "on_disk": """audit damaged_promise data_folders hung_disk library_use packages server_restarts
+        state_folder""".split(),
 }
+
+
+def pytest_configure(config):
+    config.pluginmanager.register(surroundings)
 
 
 @pytest.hookimpl(tryfirst=True)
@@ -44,7 +54,7 @@ def pytest_collection_modifyitems(items):
         name = item.path.stem.removeprefix("test_")
         for mark, files in MARKED_FILES.items():
             if name in files:
-                item.add_marker(mark)
+                item.getparent(pytest.Module).add_marker(mark)
         if "quiet_disk" in item.fixturenames:
             item.add_marker("real_time")
         if _shares_a_fixture(item):
@@ -91,9 +101,9 @@ def network_namespace():
 
 
 @pytest.fixture(scope="session", autouse=True)
-def sanitizer_reports(tmp_path_factory):
+def sanitizer_reports():
     """The folder where every sanitized program reports, since a test may ignore its output and its status."""
-    folder = tmp_path_factory.mktemp("sanitizers")
+    folder = Path(tempfile.mkdtemp(prefix="sanitizers-"))
     # Otherwise the allocator reads the clock, and libfaketime's clock allocates.
     os.environ["ASAN_OPTIONS"] = f"log_path={folder}/report:allocator_release_to_os_interval_ms=-1"
     os.environ["ASAN_OPTIONS"] += ":handle_sigill=1"  # Undefined behaviour traps.
@@ -101,6 +111,7 @@ def sanitizer_reports(tmp_path_factory):
     os.environ["TSAN_OPTIONS"] = f"log_path={folder}/report:{os.environ.get('TSAN_OPTIONS', '')}"
     yield folder
     _fail_on_reports(folder)
+    shutil.rmtree(folder)
 
 
 @pytest.fixture(autouse=True)

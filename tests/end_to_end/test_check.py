@@ -54,7 +54,7 @@ def test_a_source_brings_its_folder_what_links_it_and_its_row(tree):
     write(tree, {"src/low/a.cpp": "int a;"})
     git(tree, "commit", "-am", "Second")
     stages, variables = choice(tree)
-    assert stages == "lint tidy unit real-time-unit seeds planted-changed end-to-end real-time"
+    assert stages == "lint tidy unit real-time-unit seeds planted-changed tool-tests end-to-end real-time"
     assert (variables["FOLDERS"], variables["PARTS"]) == ("src/low", "high low")
     assert variables["FILES"] == "tests/end_to_end/test_low.py tests/end_to_end/test_other.py"
 

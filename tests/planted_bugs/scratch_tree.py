@@ -18,20 +18,24 @@ TOLERANCE = "".join(
     f'#pragma GCC diagnostic ignored "-Wunused-{kind}"\n'
     for kind in ("variable", "parameter", "function", "but-set-variable")
 )
+SLOT = ROOT / "cmake/slot"
 TEST_TIMEOUT_S = 1200
 # Both GoogleTest and pytest give this when a test fails. pytest has others for a run that broke.
 TEST_FAILED = 1
+# Through a slot, a signal becomes a status.
+ABORTED = [-signal.SIGABRT, 128 + signal.SIGABRT]
+OTHER_BUILDS = {"KESTREL_BUILD", "KESTREL_PROGRAM"}
 
 
 class ScratchTree:
     def __init__(self, folder: Path, jobs: int) -> None:
         self.folder = folder
         self.build = folder / "build"
-        self.jobs = jobs
+        self.jobs = 1 if os.environ.get("KESTREL_SLOTS") else jobs  # A whole build takes one slot.
         for file in tree_files():
             (folder / file).parent.mkdir(parents=True, exist_ok=True)
             shutil.copy(ROOT / file, folder / file)
-        run("cmake", "-S", folder, "-B", self.build, "-G", "Ninja")
+        run(SLOT, "cmake", "-S", folder, "-B", self.build, "-G", "Ninja")
 
     @contextlib.contextmanager
     def planted(self, bug: Bug) -> Iterator[None]:
@@ -54,11 +58,11 @@ class ScratchTree:
         # The other forms match the instances of a test with parameters.
         names = f"--gtest_filter={bug.test}:*/{bug.test}/*"
         command = ["timeout", TEST_TIMEOUT_S, self.build / programs[0], names, "--gtest_fail_fast"]
-        return self._run(*command, allowed=[0, TEST_FAILED, -signal.SIGABRT])
+        return self._run(*command, allowed=[0, TEST_FAILED, *ABORTED])
 
     def _run(self, *command: object, allowed: list[int]) -> "subprocess.CompletedProcess[str]":
-        environment = {name: value for name, value in os.environ.items() if not name.startswith("KESTREL_")}
-        done = run(*command, check=False, cwd=self.folder, env=environment)
+        environment = {name: value for name, value in os.environ.items() if name not in OTHER_BUILDS}
+        done = run(SLOT, *command, check=False, cwd=self.folder, env=environment)
         if done.returncode not in allowed:
             raise Failure(f"{command[0]} gave {done.returncode}\n{(done.stdout + done.stderr)[-3000:]}")
         return done
