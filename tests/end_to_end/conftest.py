@@ -63,7 +63,8 @@ def pytest_collection_modifyitems(items):
 
 def _shares_a_fixture(item):
     """With `--dist loadgroup` one worker runs such tests of a file, in order. Any worker may run the rest."""
-    return any(each[-1].scope == "module" for each in item._fixtureinfo.name2fixturedefs.values())
+    fixtures = item._fixtureinfo.name2fixturedefs
+    return any(each[-1].scope == "module" for name, each in fixtures.items() if name != "folder_of_the_file")
 
 
 @pytest.hookimpl(hookwrapper=True)
