@@ -82,6 +82,9 @@ struct ChannelStatus {
   std::uint64_t cache_bytes = 0;
   std::uint64_t datagrams = 0;
   std::uint64_t gaps = 0;
+  /// It has read the reports of every field group up to this version. Zero after it has started or skipped a
+  /// report, until every page has aired again.
+  std::uint64_t whole_version = 0;
 };
 
 struct TerminalStatus {

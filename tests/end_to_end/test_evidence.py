@@ -1,6 +1,7 @@
 """A write is acknowledged only on evidence that its channel can reach terminals."""
 
 import contextlib
+import secrets
 import shutil
 import signal
 import subprocess
@@ -270,6 +271,26 @@ def test_no_write_is_acknowledged_once_the_only_witness_is_cut_off(make_feed, tm
         assert arrives(feed.start(), desk)
         with dropping("udp dport 9103"):
             assert write(feed) is None
+        assert arrives(feed, desk)
+
+
+def write_much(feed):
+    """Its report needs packets of the full size. Gives the name if it was acknowledged."""
+    name = secrets.token_hex(4000)
+    with contextlib.suppress(redis.RedisError):
+        feed.servers[0].redis().hset("K0001", "name", name)
+        return name
+
+
+def test_a_witness_vouches_for_no_write_of_which_it_lacks_a_group(make_feed, tmp_path):
+    feed = make_feed(start=False)
+    set_air(feed, f'destinations = ["{DESK}"]')
+    with desk_on(DESK, feed, tmp_path) as desk:
+        add_witness(feed, desk, f'behind = "{DESK}"\n')
+        assert arrives(feed.start(), desk)
+        with dropping("udp dport 9103 ip length > 1400"):
+            assert write_much(feed) is None
+            assert refuses(feed, "has missed reports")
         assert arrives(feed, desk)
 
 

@@ -20,7 +20,8 @@ struct WitnessReport {
   ChannelSet unread;
   /// The last version on each channel where one has a signal and a gap.
   std::map<ChannelIndex, Version> gaps;
-  /// The newest that one has read on each channel to which one listens, or zero.
+  /// The newest that one has read whole, on each channel to which one listens. Zero on a channel that is
+  /// `read` means that the air comes, but not all of what was published is known to have come with it.
   std::map<ChannelIndex, Version> versions;
   Lineage lineage = 0;  ///< Of those versions.
 

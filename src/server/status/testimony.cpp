@@ -13,6 +13,8 @@ namespace {
 constexpr int kConvincingStaleReplies = 6;
 /// A reply that there is no signal at all counts as so many.
 constexpr int kWeightOfDeafReply = 3;
+/// As long as those replies take. A gap in the other groups that lasts longer is no ordinary one either.
+constexpr Duration kLongestHalt = std::chrono::seconds(3);
 
 bool tells_of_loss(const nlohmann::json& status) {
   return status.value(nlohmann::json::json_pointer("/readings/versions_lost"), Version()) > 0;
@@ -38,6 +40,24 @@ std::string complaint_in(const nlohmann::json& status) {
   return "";
 }
 
+/// The version up to which a witness behind a destination vouches for a channel on which it is live.
+Version version_vouched(const nlohmann::json& own, ChannelIndex channel, Testimony& testimony) {
+  const auto complain = [&](std::string words) {
+    if (testimony.complaint.empty()) testimony.complaint = std::move(words);
+    return Version();
+  };
+  if (!own.contains("whole_version")) return complain("is older than 0.7.0, so upgrade it");
+  const auto whole = own.at("whole_version").get<Version>();
+  const auto name = own.at("name").get<std::string>();
+  auto& [before, since] = testimony.progress[channel];
+  if (std::exchange(before, whole) != whole || whole == own.at("version")) since = testimony.time;
+  if (whole == 0)
+    return complain("has missed reports of the channel " + name + ", and waits for every page to air again");
+  if (testimony.time - since > kLongestHalt)
+    return complain("reads only the keys and the first group of the channel " + name);
+  return whole;
+}
+
 void take_channels(const nlohmann::json& status, Testimony& testimony) {
   const auto wear = [&](ChannelIndex channel, const nlohmann::json& cause) {
     int& left = testimony.patience[channel];
@@ -55,7 +75,7 @@ void take_channels(const nlohmann::json& status, Testimony& testimony) {
     testimony.channels.add(channel);
     if (own.at("state") == "live") {
       testimony.live.add(channel);
-      testimony.versions[channel] = own.at("version").get<Version>();
+      testimony.versions[channel] = testimony.behind.empty() ? 0 : version_vouched(own, channel, testimony);
       testimony.patience[channel] = kConvincingStaleReplies;
     } else {
       wear(channel, own.at("cause"));
@@ -77,14 +97,14 @@ failover::WitnessReport report_of(const Testimony& testimony, Lineage present, F
 }  // namespace
 
 void Testimony::take(const std::string& reply) {
-  *this = {.name = name, .behind = behind, .channels = channels, .patience = patience};
+  *this = {.name = name, .behind = behind, .channels = channels, .progress = progress, .patience = patience};
   if (reply.empty()) return;
   try {
     const auto status = nlohmann::json::parse(reply);
     complaint = complaint_in(status);
-    take_channels(status, *this);
     lineage = status.at("lineage");
     time = FeedTime(Duration(std::stoll(status.at("time_ns").get<std::string>())));
+    take_channels(status, *this);
     cause = status.at("cause");
     knows_of_loss = tells_of_loss(status);
   } catch (const std::exception&) {
@@ -99,8 +119,8 @@ std::string Testimony::trouble(Lineage present, FeedTime now) const {
 }
 
 bool Testimony::is_about_to_read(Version version) const {
-  const auto lags = [&](const auto& channel) { return channel.second < version; };
-  return !behind.empty() && live == channels && std::ranges::any_of(versions, lags);
+  const auto lags = [&](const auto& channel) { return channel.second > 0 && channel.second < version; };
+  return live == channels && std::ranges::any_of(versions, lags);
 }
 
 std::vector<failover::WitnessReport> witness_reports(std::span<const Testimony> testimonies,

@@ -20,7 +20,9 @@ struct Testimony {
   ChannelSet channels;  ///< Those that it listens to, as it last named them.
   ChannelSet live;
   std::map<ChannelIndex, Version> gaps;      ///< As in WitnessReport.
-  std::map<ChannelIndex, Version> versions;  ///< Of the live channels.
+  std::map<ChannelIndex, Version> versions;  ///< The same, for the live channels.
+  /// Each channel's whole version, and the time of its newest version when that was first given.
+  ByChannel<std::pair<Version, FeedTime>> progress{};
   /// How many more replies may find a channel stale, before that is no ordinary gap.
   ByChannel<int> patience{};
   bool knows_of_loss = false;  ///< It heard versions that the present lineage has not inherited.
@@ -30,7 +32,7 @@ struct Testimony {
   /// To follow its name in a sentence. Empty if it can read the feed of that lineage and feed time.
   [[nodiscard]] std::string trouble(Lineage present, FeedTime now) const;
   /// It vouches for a destination, reads every channel, and has yet to come to that version. A stale one is
-  /// not hurried, since its patience is counted in replies.
+  /// not hurried, since its patience is counted in replies, and nor is one that waits for pages.
   [[nodiscard]] bool is_about_to_read(Version version) const;
 };
 

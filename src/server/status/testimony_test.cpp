@@ -11,8 +11,8 @@ using namespace std::chrono_literals;
 using testing::HasSubstr;
 
 std::string terminal_status(const char* state, const char* cause, const char* channel_state = "live") {
-  const nlohmann::json channel{
-      {"name", "fx"}, {"state", channel_state}, {"cause", cause}, {"reason", "a gap"}, {"version", 42}};
+  const nlohmann::json channel{{"name", "fx"},      {"state", channel_state}, {"cause", cause},
+                               {"reason", "a gap"}, {"version", 42},          {"whole_version", 42}};
   return nlohmann::json{{"state", state},          {"cause", cause},
                         {"reason", "why"},         {"lineage", 7},
                         {"time_ns", "1000000000"}, {"channels", nlohmann::json::array({channel})}}
@@ -43,6 +43,43 @@ TEST(Testimony, HasNoComplaintOfAChannelThatItsSeatLacks) {
   Testimony said;
   said.take(status.dump());
   EXPECT_EQ(said.trouble(7, FeedTime(2s)), "");
+}
+
+/// Of a witness that is live at version 42, so many seconds into the feed.
+std::string status_with_whole_version(Version whole, int second) {
+  auto status = nlohmann::json::parse(terminal_status("live", "none"));
+  status["channels"][0]["whole_version"] = whole;
+  status["time_ns"] = std::to_string(Duration(second * 1s).count());
+  return status.dump();
+}
+
+TEST(Testimony, VouchesOnlyForVersionsThatWereReadInEveryGroup) {
+  Testimony said{.behind = "east"};
+  for (const int second : {1, 4}) {
+    said.take(status_with_whole_version(30, second));
+    EXPECT_EQ(said.versions.at(0), 30);
+    EXPECT_EQ(said.complaint, "");
+    EXPECT_TRUE(said.is_about_to_read(42));
+  }
+  said.take(status_with_whole_version(30, 5));
+  EXPECT_EQ(said.versions.at(0), 0);
+  EXPECT_THAT(said.complaint, HasSubstr("only the keys and the first group"));
+  said.take(status_with_whole_version(0, 6));
+  EXPECT_THAT(said.complaint, HasSubstr("waits for every page"));
+  EXPECT_FALSE(said.is_about_to_read(42));
+  said.take(status_with_whole_version(41, 7));
+  EXPECT_EQ(said.versions.at(0), 41);
+}
+
+TEST(Testimony, OfAnOlderReleaseVouchesForNoDestination) {
+  auto status = nlohmann::json::parse(terminal_status("live", "none"));
+  status["channels"][0].erase("whole_version");
+  for (const std::string behind : {"east", ""}) {
+    Testimony said{.behind = behind};
+    said.take(status.dump());
+    EXPECT_EQ(said.versions.at(0), 0);
+    EXPECT_EQ(said.complaint, behind.empty() ? "" : "is older than 0.7.0, so upgrade it");
+  }
 }
 
 class ThreeWitnesses : public testing::Test {

@@ -82,7 +82,7 @@ ChannelSet Destination::carried(Instant now) const {
   for (const ChannelIndex channel : loses_keys || health.failing(now) ? ChannelSet() : health.channels()) {
     if (now - refused_since[channel].value_or(now) < kLastingFailure) channels.add(channel);
   }
-  return channels;
+  return channels - health.incomplete();
 }
 
 ChannelSet Destination::needed_for() const {

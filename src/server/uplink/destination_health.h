@@ -56,6 +56,8 @@ class DestinationHealth {
   [[nodiscard]] std::optional<Version> version_witnessed(Lineage lineage, ChannelIndex channel) const {
     return witnesses_ ? witnesses_->version_read(lineage, channel) : std::nullopt;
   }
+  /// No other server would do better on these, so they are no failure of this one's.
+  [[nodiscard]] ChannelSet incomplete() const { return witnesses_ ? witnesses_->incomplete() : ChannelSet(); }
   /// Nothing but an error can tell that it fails.
   [[nodiscard]] bool is_unwatched() const { return !answers_.expected() && !witnesses_; }
   /// The latest packets are known or likely to be lost.

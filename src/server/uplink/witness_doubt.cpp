@@ -30,6 +30,18 @@ void WitnessDoubt::review(const failover::Reach& all) {
   }
 }
 
+ChannelSet WitnessDoubt::incomplete() const {
+  ChannelSet read;
+  ChannelSet whole;
+  for (const failover::WitnessReport& report : reports_) {
+    read |= report.read;
+    for (const auto& [channel, version] : report.versions) {
+      if (version > 0) whole.add(channel);
+    }
+  }
+  return read - whole;
+}
+
 std::optional<Version> WitnessDoubt::version_read(Lineage lineage, ChannelIndex channel) const {
   std::optional<Version> newest = lately_read_.has(channel) ? std::optional<Version>(0) : std::nullopt;
   for (const failover::WitnessReport& report : reports_) {

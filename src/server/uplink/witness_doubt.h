@@ -21,6 +21,8 @@ class WitnessDoubt {
   }
   /// Some witness has read these within the last few seconds.
   [[nodiscard]] ChannelSet lately_read() const { return lately_read_; }
+  /// They hear these, but none vouches for any version.
+  [[nodiscard]] ChannelSet incomplete() const;
   /// The newest version of that lineage that one has read. Nothing if none listens to the channel.
   [[nodiscard]] std::optional<Version> version_read(Lineage lineage, ChannelIndex channel) const;
 

@@ -86,6 +86,7 @@ std::vector<CoreChannelStatus> channel_statuses(const HeardChannels& channels, c
     const ChannelIndex judged = channels.excused().has(index) ? channels.lead().index() : index;
     status.condition = condition_of(ChannelSet::only(judged), gate, now);
     status.version = channel->tuner().version();
+    status.whole_version = channel->whole_version();
     status.cycle = channel->tuner().beacon().cycle;
     status.gaps = channels.feed().gaps().gaps_in(index);
     add_counts(*channel, status);

@@ -79,6 +79,16 @@ TEST_F(Gaps, InTheOtherSectionHoldBackWholeRecordsButNotPrices) {
   EXPECT_THAT(events(), ElementsAre(Kind::kGapOpened, Kind::kFirstGroupResumed, Kind::kGapRepaired));
 }
 
+TEST_F(Gaps, InTheOtherSectionHoldBackTheWholeVersion) {
+  const auto channel = [&] { return rig.terminal->channel_statuses(rig.now).front(); };
+  lose(kOtherSection, {set_name(key, "Renamed")});
+  EXPECT_GT(channel().whole_version, 0);
+  EXPECT_LT(channel().whole_version, channel().version);
+  with_repair = true;
+  rig.run(1s);
+  EXPECT_EQ(channel().whole_version, channel().version);
+}
+
 TEST_F(Gaps, InTheFirstSectionHoldBackEverything) {
   lose(kFirstSection, {set_name(key, "Renamed"), set_bid(key, 5)});
   for (const core::Query& query : {price, record, core::Query{.keys = {key}, .fields = {{"name"}}}})

@@ -20,6 +20,7 @@ void HeardChannel::reset() {
   tuner_.reset();
   last_stamp_ = {};
   repairs_ = {};
+  reloads_ = {};
 }
 
 void HeardChannel::on_commit(const Commit& commit) {
@@ -32,6 +33,7 @@ void HeardChannel::advance(Instant now) {
   const wire::ReceiverCounters counters = tuner_.receiver().counters();
   signal_.observe(counters, tuner_.old_lineage_blocks(), now);
   losses_.observe(counters, tuner_.beacon(), now);
+  reloads_.observe(last_skipped(), counters, tuner_.beacon(), now);
   for (const Section section : kSections)
     repairs_[section].observe(tuner_.reports().stream(section), tuner_.due(), counters.blocks_lost, now);
 }
@@ -93,6 +95,17 @@ void HeardChannel::fit(Instant now) {
 
 bool HeardChannel::sections_level() const {
   return tuner_.at_report(kOtherSection) && tuner_.cache()->ring(kOtherSection).head() == tuner_.version();
+}
+
+Version HeardChannel::last_skipped() const {
+  const LocalCache* cache = tuner_.cache();
+  if (cache == nullptr) return 0;
+  return std::max(cache->ring(kFirstSection).resumed(), cache->ring(kOtherSection).resumed());
+}
+
+Version HeardChannel::whole_version() const {
+  if (!tuner_.at_report(kOtherSection) || !reloads_.has_made_up_for(last_skipped())) return 0;
+  return tuner_.cache()->ring(kOtherSection).head();
 }
 
 bool HeardChannel::is_at(Version version, bool all_groups, Instant now) const {

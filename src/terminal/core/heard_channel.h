@@ -4,6 +4,7 @@
 #include "terminal/core/memory_shares.h"
 #include "terminal/reads/open_reads.h"
 #include "terminal/reception/loss_meter.h"
+#include "terminal/reception/reload_watch.h"
 #include "terminal/reception/repair_watch.h"
 #include "terminal/reception/signal_watch.h"
 #include "terminal/reception/tuner.h"
@@ -42,6 +43,8 @@ class HeardChannel final : TunerListener {
 
   /// Whether it is at this version with no gap: in keys and the first group, or in all groups.
   [[nodiscard]] bool is_at(Version version, bool all_groups, Instant now) const;
+  /// As in ChannelStatus.
+  [[nodiscard]] Version whole_version() const;
   /// Why it is not at the terminal's version.
   [[nodiscard]] Pending reception_trouble(bool all_groups, Instant now) const;
   /// What one of its reads waits for. `hindered` is why the terminal could not answer it anyway.
@@ -58,6 +61,8 @@ class HeardChannel final : TunerListener {
   }
   /// Whether the other section is at the first one's version.
   [[nodiscard]] bool sections_level() const;
+  /// The newest version of which either section has gone on without the report.
+  [[nodiscard]] Version last_skipped() const;
   /// The end of a reason, where reports and repair were sized for a larger cache than this one.
   [[nodiscard]] std::string cache_advice() const;
 
@@ -68,6 +73,7 @@ class HeardChannel final : TunerListener {
   FeedTime last_stamp_;  ///< Of the last commit that was applied since the cache was dropped or restored.
   SignalWatch signal_;
   LossMeter losses_;
+  ReloadWatch reloads_;
   BySection<RepairWatch> repairs_;
 };
 

@@ -46,5 +46,25 @@ TEST(LongTurn, ASnapshotEndsThoughItsRecordsTakeLongerToAirThanItMayLive) {
   expect_failure("older than two cycles", [&] { EXPECT_TRUE(rig.read(query, 10min)) << rig.pending.reason; });
 }
 
+TEST(WholeVersion, CoversNoSkippedReportBeforeItsPagesHaveCome) {
+  Rig rig(noisy_store(kRecords, 200), 16'000'000, 2'000'000);
+  const auto whole_version = [&] { return rig.terminal->channel_statuses(rig.now).front().whole_version; };
+  rig.run(60s);
+  ASSERT_GT(whole_version(), 0);
+
+  const std::vector<std::string> keys = rig.some_keys(40, kRecords);
+  std::vector<Command> renamings;
+  for (const std::string& key : keys) renamings.push_back(set_name(key, noise(rig.random, 200)));
+  rig.drops = [](ByteView datagram) { return datagram.size() > 1400; };
+  rig.commit_now(renamings);
+  const Version renamed = rig.store.version();
+  for (int second = 0; second < 120; ++second, rig.run(1s)) ASSERT_LT(whole_version(), renamed) << second;
+  ASSERT_TRUE(rig.status().all_groups_live);
+
+  rig.drops = [](ByteView) { return false; };
+  rig.run_until([&] { return whole_version() >= renamed; });
+  EXPECT_TRUE(rig.read({.keys = keys}, kOnAirDeadline)) << rig.pending.reason;
+}
+
 }  // namespace
 }  // namespace kestrel::terminal_testing
