@@ -138,7 +138,9 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [load-leads](load-leads.md) | Four leads on loads were tried, and showed no bug. | |
 | [roll-memory](roll-memory.md) | Keep the set of series for each key, and a note of each source's files, in place of bits in one id. | By marking-dropped-keys |
 | [roll-ownership](roll-ownership.md) | Let a roll delete only keys that its own series listed. A doubt keeps them, or refuses the roll. | By marking-dropped-keys |
-| [marking-dropped-keys](marking-dropped-keys.md) | Keep declared sources in the log, and mark a dropped key in place of deleting it. | |
+| [marking-dropped-keys](marking-dropped-keys.md) | Keep declared sources in the log, and mark a dropped key in place of deleting it. | Its grace, by absence-only-marks |
+| [absence-only-marks](absence-only-marks.md) | Delete no key for its absence, infer no owner from rights, and refuse a file that ends within a row. | |
+| [live-values](live-values.md) | Log the fields that streams write, and let a file set those only when it lists a key. | |
 
 ## Checking and measuring
 

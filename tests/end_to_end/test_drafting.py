@@ -63,11 +63,11 @@ def test_create_declares_a_source_that_was_edited(make_feed, tmp_path):
     draft = kestrel("source", "draft", file, "--name", "nse", "--schema", tmp_path / "schema.json").stdout
     source = tmp_path / "nse.toml"
     source.write_text(draft.replace('"Px (INR)"', '"Px (INR)", field = "last"'))
-    feed = make_feed("--source", source, "--grace-days", 0, schema=schema, records=file)
+    feed = make_feed("--source", source, schema=schema, records=file)
     assert feed.redis().hget("K9", "last") == "9.50"
     file = saved(tmp_path, DAY_TWO.replace("last", "Px (INR)") + "End of file\n")
     load(feed, file, "--replace", "--source", "nse")
-    assert not feed.redis().exists("K0")
+    assert feed.redis().hget("K0", "dropped_on")
 
 
 def test_columns_of_a_file_with_no_header_cannot_change_places(feed_of, tmp_path):

@@ -31,7 +31,7 @@ FILES = {
         (9277, "AA", {"Security Name": "Alcoa Corporation Common Stock", "Market Category": None}),
     ),
     "ivolatility-spx-sample.csv": (
-        ["--key", "option_symbol,date", "--date-format", "%m/%d/%Y"],
+        ["--key", "option_symbol,date", "--date-format", "%m/%d/%Y", "--no-final-break"],
         (9832, "SPXW  110107P01050000:01/03/2011", {"theta": "-0.000054000", "date": "1294012800000000000"}),
     ),
     "kospi200-options-2011-02-16.txt.gz": (

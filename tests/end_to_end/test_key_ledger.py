@@ -58,7 +58,7 @@ def test_the_commands_for_sources(make_feed, tmp_path):
     assert marked(feed) == KEYS[:99]
     source(feed, "purge", "first", "--keys", saved(tmp_path, b"\xef\xbb\xbfK0001\r\nK0002\r\n\r\n"))
     rows = [line.split() for line in source(feed, "list").stdout.splitlines()[1:]]
-    assert rows == [["first", "retired", "0", "97", "30"], ["second", "lists", "901", "0", "30"]]
+    assert rows == [["first", "retired", "0", "97"], ["second", "lists", "901", "0"]]
     source(feed, "purge", "first")
     assert list(marks(feed.redis())) == KEYS[99:]
 
@@ -126,7 +126,9 @@ def upgraded(request, tmp_path):
 
 @pytest.mark.parametrize("upgraded", RELEASES[4:], ids=lambda release: release.name, indirect=True)
 def test_a_release_with_sources_goes_on_rolling_its_own_keys(upgraded, tmp_path):
-    load(upgraded, file_without(tmp_path, "K0001", "K0002"), "--replace")
+    file = file_without(tmp_path, "K0001", "K0002")
+    assert "before the upgrade" in load(upgraded, file, "--replace", check=False).stderr
+    load(upgraded, file, "--replace", "--overrule", "streams")
     assert marked(upgraded) == ["K0001"]
 
 
@@ -140,7 +142,7 @@ def test_the_ledger_of_every_release_is_adopted(upgraded, tmp_path):
     with Daemon(upgraded, tmp_path / "state") as daemon:
         assert "dropped_on" not in daemon.call("/v1/read?key=K0001")[1]["records"][0]["values"]
         declare(upgraded, file, "main", adopt=[series])
-        load(upgraded, file, "--replace")
+        load(upgraded, file, "--replace", "--overrule", "streams")
         # Release 0.1.0 kept no ledger, so nothing tells its files' keys from others.
         assert marked(upgraded) == (["K0001", "NEW"] if len(rows) == 1 else ["K0001"])
         wait_until(lambda: daemon.call("/v1/read?key=K0001")[1]["records"][0]["values"].get("dropped_on"))

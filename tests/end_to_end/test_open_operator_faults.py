@@ -112,16 +112,19 @@ def test_a_rebuild_from_an_export_keeps_every_value(make_feed, tmp_path):
 
 def test_a_roll_leaves_another_publishers_roll_unfinished(make_feed, tmp_path):
     others = RECORDS.replace("\nK", "\nFX:")
-    feed = make_feed("--publisher", "shares,fx", records=RECORDS + others.partition("\n")[2], rate=500_000)
+    terms = "--publisher", "shares,fx", "--foreign-prefixes", "FX:"
+    feed = make_feed(*terms, records=RECORDS + others.partition("\n")[2], rate=500_000)
     server, config = feed.servers[0], feed.servers[0].config
     command(server, "publisher", "set", "fx", "--key-prefixes", "FX:")
     client = server.redis(username="fx", password=(feed.folder / "fx.credential").read_text().strip())
     (tmp_path / "fx.csv").write_text(others.replace(".25,", ".30,"))
     (tmp_path / "shares.csv").write_text(RECORDS)
-    slowly = ["--replace", "--air-percent", "1", "--publisher", "fx", "--config", config]
+    rates = command(server, "source", "draft", tmp_path / "fx.csv", "--name", "rates", "--publisher", "fx")
+    kestrel("source", "apply", "-", "--publisher", "fx", "--config", config, input=rates.stdout)
+    slowly = ["--replace", "--source", "rates", "--air-percent", "1", "--publisher", "fx", "--config", config]
     with running(KESTREL, "load", tmp_path / "fx.csv", *slowly):
         wait_until(lambda: client.execute_command("KESTREL.LOADS"), "the first part")
-    command(server, "load", tmp_path / "shares.csv", "--replace", "--publisher", "shares")
+    command(server, "load", tmp_path / "shares.csv", "--replace", "--source", "main", "--publisher", "shares")
     answer = kestrel("read", "FX:0001", "FX:1000", "--config", feed.terminal_config).stdout
     assert "1.30" in answer and "1000.25" in answer
     if "MAY MIX" not in answer:

@@ -15,25 +15,24 @@ PRINTED = SCHEMA | {
 }
 
 
-def roll(feed, tmp_path, *options):
+def roll(feed, tmp_path, *options, terms=()):
     (tmp_path / "day.csv").write_text("symbol,note\nEQ:A,x\nEnd of file\n")
     reach = ["--config", feed.servers[0].config, *options]
-    draft = kestrel("source", "draft", tmp_path / "day.csv", "--name", "main", "--grace-days", 0, *reach)
+    draft = kestrel("source", "draft", tmp_path / "day.csv", "--name", "main", *terms, *reach)
     (tmp_path / "main.toml").write_text(draft.stdout)
     kestrel("source", "apply", tmp_path / "main.toml", *reach)
     kestrel("load", tmp_path / "day.csv", "--replace", "--max-delete-percent", 100, *reach)
 
 
-@pytest.mark.parametrize("removed", [False, True])
-def test_keys_under_another_publishers_prefix_stay(make_feed, tmp_path, removed):
+@pytest.mark.parametrize("terms", [(), ("--foreign-prefixes", "FX:")], ids=["undeclared", "declared"])
+def test_keys_under_another_publishers_prefix_are_marked_unless_they_are_foreign(make_feed, tmp_path, terms):
     feed = make_feed("--publisher", "shares", schema=SCHEMA, records="symbol,note\nEQ:A,x\nEQ:B,x\nFX:A,x\n")
     publisher(feed, "add", "rates", "--key-prefixes", "FX:")
-    if removed:
-        publisher(feed, "remove", "rates")
-    roll(feed, tmp_path, "--publisher", "shares")
+    roll(feed, tmp_path, "--publisher", "shares", terms=terms)
     shares = client(feed, feed.servers[0], "shares")
-    assert list(shares.scan_iter()) == ["EQ:A", "FX:A"]
-    assert bool(shares.hget("FX:A", "dropped_on")) == removed
+    assert list(shares.scan_iter()) == ["EQ:A", "EQ:B", "FX:A"]
+    assert shares.hget("EQ:B", "dropped_on")
+    assert bool(shares.hget("FX:A", "dropped_on")) == (not terms)
 
 
 def test_the_keys_of_an_export_stay_and_a_deleted_one_needs_room_for_its_mark(make_feed, tmp_path):

@@ -330,7 +330,7 @@ def test_two_rolls_at_once_leave_the_records_of_one(master, tmp_path):
 def test_a_load_that_spans_a_restore_compares_again(master, tmp_path):
     server, backups = master.servers[0], [tmp_path / "backup"]
     kestrel("backup", "--config", server.config, backups[0])
-    master.redis().hset(KEYS[0], "bid", 2)
+    load(master, saved(tmp_path, table(KEYS[:1], value=2)))
 
     def restore(_):
         if not backups:

@@ -55,8 +55,8 @@ struct SourceClaim {
     kRename,
     kRetire,
     kUpdatesOnly,  ///< It names no source. The batch's writes pass over keys that are not listed.
-    kDoubt,        ///< As kDrop, also for an export's keys, but no later absence deletes them.
-    kRelease,      ///< The unmarked keys are another publisher's, so rolls that lack them pass them over.
+    kDoubt,        ///< As kDrop, also for an export's keys, but only a purge that names them deletes them.
+    kRelease,      ///< It no longer lists the unmarked keys, and leaves them unmarked.
     kShare,        ///< A load of the source has had these keys, if it still lists them.
     kImport,       ///< Those that no source lists lose any mark, and become keys of an export.
   };
@@ -64,7 +64,7 @@ struct SourceClaim {
   std::string source;
   std::vector<std::string> keys;
   std::string text;  ///< For kDeclare the declaration, and for kRename the new name.
-  /// For kDeclare: the series whose keys become the source's. For kDelete: any id that a key must still have.
+  /// For kDeclare: the series whose keys become the source's. For kList: any that the keys leave.
   std::vector<SeriesId> adopted;
   bool of_any_publisher = false;  ///< The source that it changes need not be the batch's publisher's.
 

@@ -12,6 +12,7 @@ constexpr std::uint64_t kHasLoads = 1;
 constexpr std::uint64_t kHasTurns = 2;
 constexpr std::uint64_t kHasSetsAndNotes = 4;  ///< Only from release 0.4.0.
 constexpr std::uint64_t kHasSetsAndSources = 8;
+constexpr std::uint64_t kHasStreamed = 16;
 // The flags of the state. Release 0.3.0 had only the first, and then series ids of 32 bits.
 constexpr std::uint64_t kHasLedger = 1;
 constexpr std::uint64_t kHasTurnsAndLongIds = 2;
@@ -19,6 +20,7 @@ constexpr std::uint64_t kHasNotes = 4;
 constexpr std::uint64_t kHasSources = 8;
 constexpr std::uint64_t kHasRetiredKeys = 16;
 constexpr std::uint64_t kHasLongRetiredKeys = 32;
+constexpr std::uint64_t kHasStreams = 64;
 
 /// A note's text held what loaders had guessed about the files, and an empty one withdrew the note.
 SeriesPrefixes read_notes(Reader& in) {
@@ -60,6 +62,7 @@ void LoadState::apply(const LoadChanges& changes, std::size_t most_retired) {
     for (const std::uint64_t hash : retired.apply_within(change, most_retired)) long_retired.add(hash);
   }
   update(turns, changes.turns);
+  streams.add(changes.streamed);
   for (const auto& [name, is_noted] : changes.series_prefixes) {
     series_prefixes.erase(name);
     if (is_noted) series_prefixes[name] = true;
@@ -115,7 +118,8 @@ void LoadState::enter_first_records(std::size_t count, const std::function<Row(s
 void write_load_changes(Writer& out, const LoadChanges& changes) {
   const bool changes_ledger = changes.ledger != LedgerChanges();
   out.varint((changes.unfinished ? kHasLoads : 0) | (changes.turns.empty() ? 0 : kHasTurns) |
-             (changes_ledger ? kHasSetsAndSources : 0));
+             (changes_ledger ? kHasSetsAndSources : 0) | (changes.streamed.empty() ? 0 : kHasStreamed));
+  if (!changes.streamed.empty()) write_written_fields(out, changes.streamed);
   if (changes.unfinished) write_loads(out, *changes.unfinished);
   if (!changes.turns.empty()) write_turns(out, changes.turns);
   write_ledger_changes(out, changes.ledger.keys);
@@ -126,7 +130,8 @@ void write_load_changes(Writer& out, const LoadChanges& changes) {
 
 LoadChanges read_load_changes(Reader& in) {
   LoadChanges changes;
-  const std::uint64_t flags = in.bounded(2 * kHasSetsAndSources - 1);
+  const std::uint64_t flags = in.bounded(2 * kHasStreamed - 1);
+  if ((flags & kHasStreamed) != 0) changes.streamed = read_written_fields(in);
   if ((flags & kHasLoads) != 0) changes.unfinished = read_loads(in);
   if ((flags & kHasTurns) != 0) changes.turns = read_turns(in);
   changes.ledger.keys = read_ledger_changes(in, (flags & (kHasSetsAndNotes | kHasSetsAndSources)) != 0);
@@ -140,7 +145,7 @@ LoadChanges read_load_changes(Reader& in) {
 void write_load_state(Writer& out, const LoadState& state) {
   write_loads(out, state.unfinished);
   out.varint((state.ledger.started() ? kHasLedger : 0) | kHasTurnsAndLongIds | kHasNotes | kHasSources |
-             (state.retired.started() ? kHasRetiredKeys : 0) |
+             kHasStreams | (state.retired.started() ? kHasRetiredKeys : 0) |
              (state.long_retired.empty() ? 0 : kHasLongRetiredKeys));
   write_turns(out, state.turns);
   write_notes(out, state.series_prefixes);
@@ -148,11 +153,13 @@ void write_load_state(Writer& out, const LoadState& state) {
   write_pieces(out, state.ledger);
   write_pieces(out, state.retired);
   if (!state.long_retired.empty()) state.long_retired.write(out);
+  out.varint(state.streams.predate_record ? 1 : 0);
+  write_written_fields(out, state.streams.written);
 }
 
 LoadState read_load_state(Reader& in) {
   LoadState state{.unfinished = read_loads(in)};
-  const std::uint64_t flags = in.bounded(2 * kHasLongRetiredKeys - 1);
+  const std::uint64_t flags = in.bounded(2 * kHasStreams - 1);
   const bool is_older = (flags & kHasTurnsAndLongIds) == 0;
   if (!is_older) state.turns = read_turns(in);
   if ((flags & kHasNotes) != 0) state.series_prefixes = read_notes(in);
@@ -160,6 +167,8 @@ LoadState read_load_state(Reader& in) {
   if ((flags & kHasLedger) != 0) state.ledger = read_pieces(in, is_older);
   if ((flags & kHasRetiredKeys) != 0) state.retired = read_pieces(in, false);
   if ((flags & kHasLongRetiredKeys) != 0) state.long_retired = KeyFilter::read(in);
+  state.streams.predate_record = (flags & kHasStreams) == 0 || in.bounded(1) == 1;
+  if ((flags & kHasStreams) != 0) state.streams.written = read_written_fields(in);
   return state;
 }
 

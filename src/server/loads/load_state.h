@@ -7,6 +7,7 @@
 #include "server/loads/key_filter.h"
 #include "server/loads/key_ledger.h"
 #include "server/loads/sources.h"
+#include "server/loads/streams.h"
 #include "server/loads/turns.h"
 #include "server/loads/unfinished_loads.h"
 
@@ -32,14 +33,9 @@ struct LoadChanges {
   LedgerChanges ledger;
   Turns turns;                     ///< Those that were taken.
   SeriesPrefixes series_prefixes;  ///< Only from release 0.4.0.
+  WrittenFields streamed;          ///< Those that each publisher writes outside a load for the first time.
 
   bool operator==(const LoadChanges&) const = default;
-};
-
-/// The keys of a publisher that is limited to some prefixes.
-struct PublisherRange {
-  std::vector<std::string> prefixes;
-  bool may_list = true;  ///< One that has been removed may not.
 };
 
 struct LoadState {
@@ -53,7 +49,7 @@ struct LoadState {
   Turns turns;
   Day today;                       ///< Of the last version. It is not stored, since that version's time is.
   SeriesPrefixes series_prefixes;  ///< All are true.
-  std::map<PublisherId, PublisherRange> ranges;  ///< Not stored, since the table of publishers is.
+  Streams streams;
 
   void set_time(FeedTime time) {
     today = Day(std::chrono::floor<std::chrono::days>(time.time_since_epoch()));

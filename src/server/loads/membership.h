@@ -14,12 +14,11 @@ using Day = std::chrono::sys_days;
 /// A marked key has just one.
 struct Membership {
   SourceNumber source = 0;
-  /// Set if the feed has marked the key. Its grace counts from this day: that of the drop, or of a later
-  /// write.
+  /// Set if the feed has marked the key. It is the day of the drop, or of the last write since.
   std::optional<Day> dropped;
-  /// Loads have had the key, so it is not simply another publisher's. Of a drop: a load made it.
+  /// Of a drop: a load made it. Release 0.5.0 also took a first file's own dates for drops.
   bool is_loaded = false;
-  bool is_spared = false;  ///< The key may be somebody else's, so no absence deletes it.
+  bool is_spared = false;  ///< The key may be somebody else's, so only a purge that names it deletes it.
   bool is_rebuilt =
       false;  ///< Only the file of a rebuild has had it, which may be an export that was cut down.
 

@@ -68,7 +68,7 @@ LoadStep parse_step(const Schema& schema, Words words) {
   } else {
     throw InputError(fmt::format(
         "unknown subcommand {}: use BEGIN, PART, END, CLEAR, TURN, HOLD, "
-        "LIST, ADOPT, SHARE, IMPORT, DROP, DOUBT, RELEASE, DELETE, EXPIRE, SOURCE, RENAME, RETIRE or UPDATES",
+        "LIST, ADOPT, SHARE, IMPORT, DROP, DOUBT, RELEASE, DELETE, SOURCE, RENAME, RETIRE or UPDATES",
         in_quotes(words[1])));
   }
   return step;
@@ -98,13 +98,13 @@ void confine(SourceClaim& claim, const PublisherAccount& account) {
 
 std::optional<SourceClaim::Kind> kind_of_claim(std::string_view word) {
   using enum SourceClaim::Kind;
-  constexpr std::array<std::pair<std::string_view, SourceClaim::Kind>, 13> kKinds{
+  constexpr std::array<std::pair<std::string_view, SourceClaim::Kind>, 12> kKinds{
       {{"list", kList},
        {"adopt", kList},
        {"share", kShare},
        {"import", kImport},
        {"drop", kDrop},
-       {"expire", kDelete},
+
        {"doubt", kDoubt},
        {"release", kRelease},
        {"delete", kDelete},
@@ -137,11 +137,10 @@ SourceClaim parse_claim(SourceClaim::Kind kind, Words words) {
     expect_words(words, 4, 4);
     claim.text = checked_name(words[3], "source");
   } else {
-    if (is_named(words[1], "adopt") || is_named(words[1], "expire")) {
+    if (is_named(words[1], "adopt")) {
       expect_words(words, 4, SIZE_MAX);
       claim.adopted = {parse_count(words[3], "the series")};
-      if (kind == kList && loads::Membership::of(claim.adopted[0]))
-        throw InputError("that series is another source's");
+      if (loads::Membership::of(claim.adopted[0])) throw InputError("that series is another source's");
     }
     const Words keys = words.subspan(3 + claim.adopted.size());
     std::ranges::for_each(keys, check_key);
@@ -185,17 +184,12 @@ std::string list_prefixes(const std::vector<std::string>& prefixes) {
   return text;
 }
 
-/// Each other publisher that is limited to prefixes: whether it may list keys, and those prefixes.
-std::string list_others(PublisherId own, const loads::LoadState& state) {
+std::string list_streams(PublisherId own, const loads::LoadState& state) {
+  Bytes bytes;
+  Writer streams_out(bytes);
+  loads::write_streams(streams_out, state.streams.beside(own));
   std::string text;
-  RespWriter out(text);
-  out.array(state.ranges.size() - state.ranges.count(own));
-  for (const auto& [id, range] : state.ranges) {
-    if (id == own) continue;
-    out.array(2);
-    out.bulk(range.may_list ? "1" : "0");
-    out.raw(list_prefixes(range.prefixes));
-  }
+  RespWriter(text).bulk(as_text(bytes));
   return text;
 }
 
@@ -262,11 +256,11 @@ LoadSurvey load_survey(Verb verb, Words words, const PublisherAccount& account) 
   if (is_named(words[1], "sources")) return list_sources;
   if (is_named(words[1], "prefixes"))
     return [text = list_prefixes(prefixes_to_roll(account))](const loads::LoadState&) { return text; };
-  if (is_named(words[1], "others"))
-    return [own = account.id](const loads::LoadState& state) { return list_others(own, state); };
+  if (is_named(words[1], "streams"))
+    return [own = account.id](const loads::LoadState& state) { return list_streams(own, state); };
   if (!is_piece) {
     throw InputError(
-        "KESTREL.LEDGER takes PIECE, SOURCES, TURNS, PREFIXES or OTHERS. If this is `kestrel load` of an "
+        "KESTREL.LEDGER takes PIECE, SOURCES, TURNS, PREFIXES or STREAMS. If this is `kestrel load` of an "
         "earlier release, upgrade it to the servers' release");
   }
   const std::uint64_t piece = parse_count(words[2], "the piece");

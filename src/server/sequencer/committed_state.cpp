@@ -28,13 +28,30 @@ void identify_owners(loads::Sources& sources, const ServerState& state) {
   sources.identify_owners([&](std::string_view name) { return state.controls.publishers.find(name); });
 }
 
-std::map<PublisherId, loads::PublisherRange> ranges_in(const publishers::PublisherTable& table) {
-  std::map<PublisherId, loads::PublisherRange> ranges;
+void take_terms(loads::Streams& streams, const publishers::PublisherTable& table,
+                const publishers::Silence& silence) {
+  streams.terms.clear();
+  // Nothing is known of what the writer of a feed without publishers has done.
+  if (table.is_open()) streams.terms[kAnonymous] = {.has_streamed = true};
   for (const auto& [id, row] : table.rows) {
-    if (!row.rights.key_prefixes.empty())
-      ranges[id] = {row.rights.key_prefixes, row.rights.may_list && !row.removed()};
+    if (!row.removed())
+      streams.terms[id] = {row.name, row.rights.key_prefixes, row.rights.fields, row.occasional,
+                           silence.conduct_of(id).streams};
   }
-  return ranges;
+}
+
+/// `silence` is as the entry before leaves it.
+void follow_publishers(loads::Streams& streams, const Entry& entry, const publishers::Silence& silence) {
+  if (entry.controls) {
+    const publishers::PublisherTable& table = entry.controls->publishers;
+    take_terms(streams, table, silence);
+    std::erase_if(streams.written, [&](const auto& known) {
+      return known.first != kAnonymous && !table.rows.contains(known.first);
+    });
+  }
+  for (const auto& [id, sign] : entry.signs_of_life) {
+    if (sign.live && streams.terms.contains(id)) streams.terms[id].has_streamed = true;
+  }
 }
 
 }  // namespace
@@ -44,7 +61,7 @@ CommittedState::CommittedState(checkpoint::Checkpoint checkpoint, ForEach for_ea
       server_state_(decode_server_state(std::exchange(checkpoint_.server_state, {}))),
       for_each_(std::move(for_each)) {
   checkpoint_.loads.set_time(checkpoint_.time);
-  checkpoint_.loads.ranges = ranges_in(server_state_.controls.publishers);
+  take_terms(checkpoint_.loads.streams, server_state_.controls.publishers, server_state_.silence);
   identify_owners(checkpoint_.loads.sources, server_state_);
 }
 
@@ -74,7 +91,7 @@ void CommittedState::apply(const Entry& entry, const AroundWrite& around, std::v
                                        std::move(replaced_[channel]));
     });
     checkpoint_.loads.apply(entry.loads);
-    if (entry.controls) checkpoint_.loads.ranges = ranges_in(entry.controls->publishers);
+    follow_publishers(checkpoint_.loads.streams, entry, server_state_.silence);
     if (!entry.loads.ledger.sources.empty()) identify_owners(checkpoint_.loads.sources, server_state_);
     checkpoint_.loads.set_time(entry.commit.reading());
     for (const Replaced& each : replaced_) forget_delisted(each, store, checkpoint_.loads.ledger);

@@ -39,7 +39,7 @@ LedgerDraft::Standing LedgerDraft::standing_of(std::string_view key) const {
   if (const auto found = changed_.find(hash); found != changed_.end()) return found->second;
   const bool listed = store_.has(key);
   const std::span<const SeriesId> listers = (listed ? loads_.ledger : loads_.retired).listers_of(hash);
-  // The filter may be wrong, so no roll is to delete the key.
+  // The filter may be wrong, so no purge is to delete the key unasked.
   if (!listed && listers.empty() && loads_.long_retired.may_have(hash))
     return {false, {Membership{.dropped = loads_.today, .is_spared = true}.id()}};
   return {listed, {listers.begin(), listers.end()}};
@@ -104,7 +104,7 @@ std::vector<CommandResult> LedgerDraft::plan(const Batch& batch, store::Planner&
   for (std::size_t at = 0; at < numbers.size(); ++at) {
     const SourceClaim& claim = batch.claims[at];
     for (const std::string& key : claim.keys)
-      claim.lists() ? list(numbers[at], key, claim) : drop(numbers[at], key, claim);
+      claim.lists() ? list(numbers[at], key, claim) : drop(numbers[at], key, claim.kind);
   }
   plan_consequences(planner);
   return results;
@@ -113,7 +113,27 @@ std::vector<CommandResult> LedgerDraft::plan(const Batch& batch, store::Planner&
 void LedgerDraft::follow(const Batch& batch, std::span<const CommandResult> results,
                          store::Planner& planner) {
   for (std::size_t at = 0; at < results.size(); ++at) follow(batch.commands[at], results[at]);
+  if (batch.load_steps.empty()) note_stream(batch, results);
   plan_consequences(planner);
+}
+
+void LedgerDraft::note_stream(const Batch& batch, std::span<const CommandResult> results) {
+  loads::FieldSet known;
+  for (const loads::WrittenFields* written : {&loads_.streams.written, &std::as_const(streamed_)}) {
+    if (const auto found = written->find(batch.publisher_id); found != written->end()) known |= found->second;
+  }
+  // In a wider schema, a bit of a command's mask stands for several fields.
+  const bool has_exact_masks = store_.schema().fields.size() <= std::numeric_limits<FieldMask>::digits;
+  const FieldMask unknown =
+      has_exact_masks ? ~(known & loads::FieldSet(kWholeRecord)).to_ullong() : kWholeRecord;
+  for (std::size_t at = 0; at < results.size(); ++at) {
+    const CommandView command = batch.commands[at];
+    // A program that lists a key gives it every field, and need not go on to stream any.
+    if ((command.written & unknown) == 0 || (results[at].listed && !store_.has(command.key))) continue;
+    command.for_each_field([&](FieldIndex field, ValueView /*value*/) {
+      if (!known[field]) streamed_[batch.publisher_id].set(field);
+    });
+  }
 }
 
 bool LedgerDraft::empties_mark(const CommandView& command) const {
@@ -130,7 +150,7 @@ void LedgerDraft::follow(const CommandView& command, const CommandResult& result
   const bool clears_mark = empties_mark(command) && !result.listed.value_or(false);
   if (!result.listed && !clears_mark) {
     if (command.kind != Command::Kind::kRead && loads_.ledger.has_dropped(command.key))
-      renew_grace(command.key);
+      date_write(command.key);
     return;
   }
   const Standing before = standing_of(command.key);
@@ -141,10 +161,10 @@ void LedgerDraft::follow(const CommandView& command, const CommandResult& result
   if (dropped && now.listed)
     set_mark(std::string(command.key), clears_mark ? std::nullopt : dropped->dropped);
   changed_[loads::key_hash(command.key)] = std::move(now);
-  if (dropped) renew_grace(command.key);
+  if (dropped) date_write(command.key);
 }
 
-void LedgerDraft::renew_grace(std::string_view key) {
+void LedgerDraft::date_write(std::string_view key) {
   const Standing standing = standing_of(key);
   std::optional<Membership> member = Membership::drop_in(standing.listers);
   if (!standing.listed || !member || member->dropped >= loads_.today) return;
@@ -169,9 +189,7 @@ void LedgerDraft::list(loads::SourceNumber source, const std::string& key, const
       return id == loads::kExportSeries || is_of_source(id, source) ||
              Membership::of(id).value_or(Membership()).is_spared;
     });
-    // A limited publisher may be loading just its own keys, through a source that it shares.
-    const bool is_loaded = claim.of_any_publisher || claim.kind == SourceClaim::Kind::kShare;
-    listers.push_back(Membership{.source = source, .is_loaded = is_loaded}.id());
+    listers.push_back(Membership{.source = source}.id());
   } else if (listers.empty()) {
     listers = {loads::kExportSeries};
   }
@@ -180,12 +198,9 @@ void LedgerDraft::list(loads::SourceNumber source, const std::string& key, const
   if (is_marked) set_mark(key, std::nullopt);
 }
 
-void LedgerDraft::drop(loads::SourceNumber source, const std::string& key, const SourceClaim& claim) {
+void LedgerDraft::drop(loads::SourceNumber source, const std::string& key, SourceClaim::Kind kind) {
   using enum SourceClaim::Kind;
-  const SourceClaim::Kind kind = claim.kind;
   const Standing before = standing_of(key);
-  // A write may have renewed the grace since the loader judged it.
-  if (!claim.adopted.empty() && before.listers != claim.adopted) return;
   const std::optional<Membership> marked = Membership::drop_in(before.listers);
   Listers others = sources_.value().resolve(before.listers);
   const auto is_own = [&](SeriesId id) {
@@ -193,22 +208,24 @@ void LedgerDraft::drop(loads::SourceNumber source, const std::string& key, const
   };
   if (!before.listed || std::erase_if(others, is_own) == 0 || (kind == kRelease && marked)) return;
   Standing& now = changed_[loads::key_hash(key)] = {true, others};
-  if (kind == kRelease) return now.listers.push_back(Membership{.source = source, .is_spared = true}.id());
-  // A source that has it only from its first file must now take its absence for a delisting too.
-  for (SeriesId& id : now.listers) {
-    if (const std::optional<Membership> other = Membership::of(id))
-      id = Membership{.source = other->source, .is_loaded = true}.id();
-  }
+  if (kind == kRelease) return;
+  // A source that had left the key to another publisher does not keep it listed.
+  std::erase_if(others, [](SeriesId id) { return Membership::of(id).value_or(Membership()).is_spared; });
   if (!others.empty()) return;
   const bool is_spared = kind == kDoubt || (kind == kDrop && marked && marked->is_spared);
+  const loads::Day day = marked ? marked->dropped.value() : loads_.today;
   now = {kind != kDelete,
-         {Membership{.source = source, .dropped = loads_.today, .is_loaded = true, .is_spared = is_spared}
-              .id()}};
+         {Membership{.source = source, .dropped = day, .is_loaded = true, .is_spared = is_spared}.id()}};
   if (kind == kDelete) {
     consequences_.push_back({.kind = Command::Kind::kDelete, .key = key});
-  } else {
-    set_mark(key, loads_.today);
+  } else if (!marked || !shows_mark(key)) {
+    set_mark(key, day);
   }
+}
+
+bool LedgerDraft::shows_mark(const std::string& key) const {
+  const Row row = store_.row_of(key);
+  return mark_.value() < row.size() && has_value(row[mark_.value()]);
 }
 
 void LedgerDraft::set_mark(const std::string& key, std::optional<loads::Day> day) {

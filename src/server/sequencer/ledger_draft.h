@@ -23,6 +23,7 @@ class LedgerDraft {
   /// They give listers only to listed keys, so the ledger cannot outgrow the store. Applying a version
   /// forgets the keys that it delists.
   [[nodiscard]] loads::LedgerChanges changes() const;
+  [[nodiscard]] const loads::WrittenFields& streamed() const { return streamed_; }
 
  private:
   struct Standing {
@@ -37,11 +38,15 @@ class LedgerDraft {
   [[nodiscard]] Standing standing_of(std::string_view key) const;
   [[nodiscard]] bool empties_mark(const CommandView& command) const;
   void follow(const CommandView& command, const CommandResult& result);
-  /// A key that is still written is still in use, so its grace begins again.
-  void renew_grace(std::string_view key);
+  /// Notes the fields that a batch outside a load is the first of its publisher's to write.
+  void note_stream(const Batch& batch, std::span<const CommandResult> results);
+  /// The ledger keeps the day of a marked key's last write, which tells a later file whether it is still
+  /// live.
+  void date_write(std::string_view key);
   /// The key leaves the series that the claim adopts.
   void list(loads::SourceNumber source, const std::string& key, const SourceClaim& claim);
-  void drop(loads::SourceNumber source, const std::string& key, const SourceClaim& claim);
+  void drop(loads::SourceNumber source, const std::string& key, SourceClaim::Kind kind);
+  [[nodiscard]] bool shows_mark(const std::string& key) const;
   void set_mark(const std::string& key, std::optional<loads::Day> day);
   void plan_consequences(store::Planner& planner);
 
@@ -50,7 +55,8 @@ class LedgerDraft {
   std::optional<FieldIndex> mark_;
   std::optional<loads::Sources> sources_;      ///< Once a batch has had a claim.
   std::map<std::uint64_t, Standing> changed_;  ///< By the key's hash.
-  std::vector<Command> consequences_;          ///< Of the batch in hand.
+  loads::WrittenFields streamed_;
+  std::vector<Command> consequences_;  ///< Of the batch in hand.
 };
 
 }  // namespace kestrel::sequencer

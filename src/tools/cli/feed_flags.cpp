@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/os/clock.h"
+#include "base/record/text.h"
 #include "server/settings/listed_publishers.h"
 #include "server/settings/server_config.h"
 
@@ -20,15 +21,21 @@ void print_plan(const loader::LoadSummary& summary, Duration air_time) {
   };
   print("to list", summary.listed, true);
   print("to change", summary.changed, true);
+  for (const loader::LoadSummary::FieldChanges& field : summary.fields) {
+    if (field.changed > 0) fmt::print("{:>19} in {}\n", field.changed, in_quotes(field.name));
+  }
   print("to unmark", summary.unmarked, false);
   print("to join this source", summary.joined, false);
   print("to mark as dropped", summary.marked, true);
-  print("to mark, but never to delete, as they may be another's", summary.spared, false);
+  print("to mark, though they may be another's", summary.spared, false);
   print("to delete", summary.deleted, true);
-  print("kept past their grace for others' values, as the source declares no grace_days", summary.overdue,
-        false);
   print("kept, as they are not this source's alone", summary.kept, false);
   print("passed over, as the feed lacks them", summary.unknown, false);
+  for (const loader::LoadSummary::FieldChanges& field : summary.fields) {
+    if (field.left == 0) continue;
+    fmt::print("{:>9} values of {} differ and stay, as {}\n", field.left, in_quotes(field.name),
+               field.why_left);
+  }
   fmt::print("{:>9} unchanged\nThat takes about {:.0f} s of air at this pace\n", summary.unchanged,
              seconds(air_time));
   std::ignore = std::fflush(stdout);

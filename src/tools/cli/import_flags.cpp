@@ -30,6 +30,28 @@ void add_choices(CLI::App& app, importer::ImportOptions& options) {
       ->check(CLI::IsMember({"first", "last"}));
 }
 
+void add_overruling(CLI::App& app, importer::Checks& overruled) {
+  using importer::Check;
+  using importer::kCheckNames;
+  const auto take = [&overruled](const std::vector<std::string>& names) {
+    for (const std::string& name : names)
+      overruled.insert(static_cast<Check>(std::ranges::find(kCheckNames, name) - kCheckNames.begin()));
+  };
+  app.add_option_function<std::vector<std::string>>(
+         "--overrule", take, "A check that refuses a true file, as its message names it")
+      ->check(CLI::IsMember(std::vector<std::string>(kCheckNames.begin(), kCheckNames.end())))
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->group(kGroup);
+  // Before there is a feed to compare a file with, these are the only checks.
+  const auto trust = [&overruled, is_load = app.get_name() == "load"] {
+    if (is_load)
+      throw CLI::ValidationError("--trust-file", "is gone. A refusal names the check to give to --overrule");
+    overruled.insert({Check::kQuotes, Check::kWidth, Check::kCount});
+  };
+  app.add_flag_callback("--trust-file", trust)->group("");
+}
+
 }  // namespace
 
 void add_import_options(CLI::App& app, importer::ImportOptions& options) {
@@ -53,9 +75,10 @@ void add_import_options(CLI::App& app, importer::ImportOptions& options) {
   add("--max-bad-rows", options.max_bad_rows, "Leave out up to this many bad rows")
       ->check(CLI::NonNegativeNumber);
   app.add_flag("--trim", options.trim, "Remove the spaces at the ends of text")->group(kGroup);
-  app.add_flag("--trust-file", options.trusted,
-               "Overrule the checks on values and others' prefixes. The file must still fit its source")
+  app.add_flag("--no-final-break", options.no_final_break,
+               "The last row is whole, though no line break follows")
       ->group(kGroup);
+  add_overruling(app, options.overruled);
   app.add_flag("--apostrophe-thousands", options.apostrophe_thousands,
                "110'165 is a whole number, and not ticks")
       ->group(kGroup);

@@ -66,7 +66,7 @@ struct Load {
       return 0;
     }
     loader::LoadRules chosen = rules;
-    chosen.trusted = spelling.trusted;
+    chosen.overruled = spelling.overruled;
     loader::load_file(feed, file, source, spelling, chosen, flags.sending());
     flags.print_done(fmt::format("Loaded in {:.1f} s", seconds(os::local_now() - start)));
     return 0;

@@ -79,14 +79,13 @@ struct ListSources {
     loader::LiveFeed feed = flags.open();
     const loader::FeedView view = feed.view(loader::LiveFeed::Ledger::kWhole);
     const std::vector<loader::FeedView::Counts> counts = view.counts();
-    fmt::print("{:<24} {:<8} {:>9} {:>9} {:>10}\n", "source", "role", "keys", "marked", "grace_days");
+    fmt::print("{:<24} {:<8} {:>9} {:>9}\n", "source", "role", "keys", "marked");
     for (const loads::SourceNumber number : view.state.sources.numbers()) {
       const loads::DeclaredSource& declared = view.state.sources[number];
       const std::optional<importer::Source> source = view.readable_source(number);
       const char* role = !source ? "invalid" : source->role == importer::Role::kLists ? "lists" : "updates";
-      fmt::print("{:<24} {:<8} {:>9} {:>9} {:>10}\n", declared.name, declared.is_retired ? "retired" : role,
-                 counts[number].listed, counts[number].marked,
-                 source ? std::to_string(source->grace_days.value_or(importer::kUsualGraceDays)) : "");
+      fmt::print("{:<24} {:<8} {:>9} {:>9}\n", declared.name, declared.is_retired ? "retired" : role,
+                 counts[number].listed, counts[number].marked);
     }
     const std::vector<loader::OldSeries> old = loader::old_series(view, flags.bundle());
     if (!old.empty()) fmt::print("\nKeys that `kestrel source apply --adopt` can give to a source:\n");
@@ -195,8 +194,7 @@ struct SourceCommands {
     add<ShowSource>(app, "show", "Print a source's TOML");
     add<RenameSource>(app, "rename", "Give a source another name");
     add<RetireSource>(app, "retire", "Drop all of a source's keys, and take no more of its files");
-    add<PurgeSource>(app, "purge",
-                     "Delete the keys that a source has marked, without waiting for their grace");
+    add<PurgeSource>(app, "purge", "Delete the keys that a source has marked");
   }
 
   [[nodiscard]] int run() const {

@@ -11,11 +11,15 @@ namespace kestrel::cli {
 
 void add_source_terms(CLI::App& app, drafting::SourceTerms& terms) {
   constexpr const char* kTerms = "What the source's files say about keys";
-  app.add_option(
-         "--grace-days", terms.grace_days,
-         "How long a key that they drop stays, marked. By default 30, or for good if it has others' values")
-      ->check(CLI::Range(0U, importer::kMostGraceDays))
+  app.add_option("--foreign-prefixes", terms.foreign_prefixes,
+                 "Keys under these are others', so its rolls never mark them")
+      ->delimiter(',')
+      ->allow_extra_args(false)
       ->group(kTerms);
+  const auto note_no_grace = [](const std::string& /*days*/) {
+    print_notes({"--grace-days has no effect: a dropped key stays marked until `kestrel source purge`"});
+  };
+  app.add_option_function<std::string>("--grace-days", note_no_grace)->group("");
   app.add_option("--expires", terms.expires,
                  "A column of dates. A dropped key is deleted once its date has passed")
       ->group(kTerms);

@@ -7,7 +7,7 @@
 
 namespace kestrel::cli {
 
-/// --grace-days, --expires and --deletes.
+/// --foreign-prefixes, --expires and --deletes.
 void add_source_terms(CLI::App& app, drafting::SourceTerms& terms);
 
 struct SourceDraft {

@@ -202,7 +202,8 @@ DraftedSchema draft_schema(const importer::InputFile& file, const importer::Impo
     throw InputError(fmt::format("{}: {}", file.name(), error.what()));
   }
   // What `create` would refuse is refused here.
-  const importer::Source source = draft_source(file, draft.schema, {.trusted = options.trusted}, {}).source;
+  const importer::Source source =
+      draft_source(file, draft.schema, {.overruled = options.overruled}, {}).source;
   const Notes read = importer::read_file(file, source, draft.schema, options.allowances()).notes;
   draft.notes.insert(draft.notes.end(), read.begin(), read.end());
   return draft;

@@ -342,7 +342,7 @@ DraftedSource draft_for_export(const importer::InputFile& file, const Schema& sc
 void SourceTerms::add_to(Source& source) const {
   if (!name.empty()) source.name = name;
   source.role = role.value_or(source.role);
-  if (grace_days) source.grace_days = grace_days;
+  if (!foreign_prefixes.empty()) source.foreign_prefixes = foreign_prefixes;
   if (!expires.empty()) source.expires = source.labels()[source.column(expires)];
   if (deletes) source.deletes = {source.labels()[source.column(deletes->column)], deletes->cell};
 }
@@ -355,7 +355,7 @@ DraftedSource draft_source(const importer::InputFile& file, const Schema& schema
     // An export and a provider's file have no spellings in common.
     if (earlier != nullptr && is_export != importer::is_source_of_export(*earlier) &&
         importer::layout_difference(file, *earlier)) {
-      if (!kept.grace_days) kept.grace_days = earlier->grace_days;
+      if (kept.foreign_prefixes.empty()) kept.foreign_prefixes = earlier->foreign_prefixes;
       earlier = nullptr;
     }
     return is_export ? draft_for_export(file, schema, options, kept, earlier)

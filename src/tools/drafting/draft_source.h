@@ -10,7 +10,7 @@ namespace kestrel::drafting {
 struct SourceTerms {
   std::string name;
   std::optional<importer::Role> role;
-  std::optional<std::uint32_t> grace_days;
+  std::vector<std::string> foreign_prefixes;
   std::string expires;
   std::optional<importer::DeleteMark> deletes;
 

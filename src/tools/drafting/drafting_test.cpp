@@ -157,7 +157,7 @@ TEST_F(Draft, DeclaresACountSoThatAShortFileIsRefused) {
 
 TEST_F(Draft, TakesNoRecordForARemark) {
   const std::string start = "symbol,bid,ask\nAAA,1,2\nBBB,3,4\n";
-  EXPECT_EQ(drafted(start + "ABRpA,,\nOPEN,,\nSUM,7,8"), "AAA 1 2 / ABRpA   / BBB 3 4 / OPEN   / SUM 7 8");
+  EXPECT_EQ(drafted(start + "ABRpA,,\nOPEN,,\nSUM,7,8\n"), "AAA 1 2 / ABRpA   / BBB 3 4 / OPEN   / SUM 7 8");
   EXPECT_EQ(drafted(start + "EOF,,\n", {.footer_rows = 0}), "AAA 1 2 / BBB 3 4 / EOF  ");
   EXPECT_THAT(drafted(start + "EOF,,", {.footer_rows = 0}), HasSubstr("its last row has no line break"));
   EXPECT_EQ(drafted("symbol,name,bid\nAAA,Alpha,1\nBBB,Beta,2\nEND,Endeavour,\n"),
@@ -174,13 +174,19 @@ TEST_F(Draft, TakesNoRecordForARemark) {
   EXPECT_EQ(read("AAICpB,Arlington Asset\n"), "AAICpB 'Arlington Asset'");
 }
 
+TEST_F(Draft, DeclaresAMissingFinalBreakOnlyIfItIsTold) {
+  EXPECT_THAT(drafted("symbol,name\nA,Alpha\nD,Del"), HasSubstr("--no-final-break"));
+  EXPECT_EQ(drafted("symbol,name\nA,Alpha\nD,Delta", {.no_final_break = true}), "A 'Alpha' / D 'Delta'");
+  EXPECT_EQ(read("symbol,name\nE,Echo"), "E 'Echo'");
+}
+
 TEST_F(Draft, DeclaresTitlesBetweenRecords) {
   for (const std::string title : {"Bonds", "ETFs", "US Equities", "FIXED INCOME", "Section 2", "Öl & Gas"}) {
     for (const std::string padding : {"", ","}) {
       const std::string line = title + padding + "\n";
-      EXPECT_EQ(drafted("symbol,bid\n" + line + "AAA,1\n\n" + line + "BBB,2"), "AAA 1 / BBB 2") << line;
+      EXPECT_EQ(drafted("symbol,bid\n" + line + "AAA,1\n\n" + line + "BBB,2\n"), "AAA 1 / BBB 2") << line;
       EXPECT_EQ(source.between.size(), 1);
-      EXPECT_EQ(drafted("name,symbol\nAlpha Ltd,AAA\n" + line + "Beta,BBB"), "AAA 'Alpha Ltd' / BBB 'Beta'")
+      EXPECT_EQ(drafted("name,symbol\nAlpha Ltd,AAA\n" + line + "Beta,BBB\n"), "AAA 'Alpha Ltd' / BBB 'Beta'")
           << line;
     }
   }
@@ -227,14 +233,14 @@ TEST_F(Draft, KeepsWhatAnEarlierSourceSaysAndTheFileBearsOut) {
   drafted("symbol,close,lot\nAAA,1,2\n");
   const importer::Source earlier = importer::parse_source(R"(name = "main"
       role = "updates"
-      grace_days = 3
+      foreign_prefixes = ["FX:"]
       key = { columns = ["RIC"], pattern = "[A-C]+" }
       above = ["By <any>"]
       columns = [{ header = "RIC" }, { header = "Px", field = "close", no_value = ["0"] }, { header = "lot" }])",
                                                           "");
   EXPECT_EQ(created("By Ann\nlot,PX,RIC\n5,0,AAA\n5,7,BBB\nEnd of file\n", {}, &earlier), "AAA   / BBB 7 ");
-  EXPECT_EQ(std::tie(source.role, source.grace_days, source.key, source.above),
-            std::tie(earlier.role, earlier.grace_days, earlier.key, earlier.above));
+  EXPECT_EQ(std::tie(source.role, source.foreign_prefixes, source.key, source.above),
+            std::tie(earlier.role, earlier.foreign_prefixes, earlier.key, earlier.above));
   EXPECT_EQ(created("By Ann\nRIC,Px,lot\nZZZ,7,5\n", {}, &earlier), "ZZZ 7 ");
 }
 
@@ -565,7 +571,7 @@ TEST_F(Draft, RefusesAFirstFileThatSaysThatItIsShort) {
        {"Record count: 3", "(1000 rows)", "Page 1 of 2", "Showing 1 to 2 of 250 entries",
         "Results 1-2 of 250", "Displaying 2 of 9 rows", "Error: out of memory", "<html>Timeout</html>"}) {
     EXPECT_THAT(drafted(table + line), HasSubstr("may be cut short")) << line;
-    EXPECT_NO_THROW(draft_schema(saved(table + line), {.trusted = true}));
+    EXPECT_NO_THROW(draft_schema(saved(table + line), {.overruled = {importer::Check::kCount}}));
   }
   for (const char* line : {"Record count: 2", "Page 1 of 1", "Showing 1 to 2 of 2 entries",
                            "Errors and omissions excepted", "Record date: 3 March 2025"})

@@ -155,12 +155,12 @@ class Outliner {
     const auto is_whole = [&](const StoredRow& row) {
       return judge.reads_like_record(row) && !judge.is_trailer(row, 0) && !is_split(row);
     };
-    if (options_.trusted || header.empty() || rows_.separator() != ',' ||
+    if (options_.overruled.contains(importer::Check::kWidth) || header.empty() || rows_.separator() != ',' ||
         std::ranges::none_of(sample, is_split) || std::ranges::any_of(sample, is_whole))
       return;
     throw InputError(
-        "its rows have more cells than its header, so a separator may split a number. If none does, give "
-        "--trust-file");
+        "its rows have more cells than its header, so a separator may split a number. If none does, give " +
+        option_against(importer::Check::kWidth));
   }
 
   /// Empty columns at the end are none, unless the header names them.
@@ -263,15 +263,15 @@ class Outliner {
     const Names earlier = kept_ == nullptr ? Names() : kept_->*place;
     const auto found = std::ranges::find_if(earlier, fits);
     std::string pattern = found == earlier.end() ? new_pattern(row, place) : *found;
-    const bool is_settled =
-        found != earlier.end() || options_.trusted || pattern.find("<count+") != std::string::npos;
+    const bool is_settled = found != earlier.end() || options_.overruled.contains(importer::Check::kCount) ||
+                            pattern.find("<count+") != std::string::npos;
     // Where pages are printed among the records, only the last line tells.
     const bool may_tell = place == &importer::Source::below ||
                           (place == &importer::Source::above && outline_.source.between.empty());
     if (may_tell && !is_settled && tells_of_short_file(line, records_)) {
       throw InputError(fmt::format(
-          "line {} has {} beside {} records, so the file may be cut short. If it is whole, give --trust-file",
-          row.line, in_quotes(line), records_));
+          "line {} has {} beside {} records, so the file may be cut short. If it is whole, give {}", row.line,
+          in_quotes(line), records_, option_against(importer::Check::kCount)));
     }
     outline_.notes.push_back(fmt::format("Took line {} for no record: {}", row.line, in_quotes(pattern)));
     return pattern;

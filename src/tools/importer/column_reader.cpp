@@ -102,9 +102,8 @@ Value ColumnReader::value(const csv::TableRow& row, const Field& field) const {
   const std::string_view cell = field.type == FieldType::kText ? filled(row) : csv::trimmed(filled(row));
   if (cell.empty()) return {};
   if (doubted_.has(cell))
-    refuse(cell,
-           "stands for no value in only some sources of its field: give it to --no-value, or give "
-           "--trust-file to store it");
+    refuse(cell, "stands for no value in only some sources of its field: give it to --no-value, or give " +
+                     option_against(Check::kNoValue) + " to store it");
   if (field.type == FieldType::kTimestamp) return timestamp(cell, field);
   if (!is_textual(field.type)) return number(cell, field);
   check_text(cell);

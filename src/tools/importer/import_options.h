@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "tools/importer/check.h"
+
 namespace kestrel::importer {
 
 enum class RepeatedKeys : std::uint8_t { kRefuse, kKeepFirst, kKeepLast };
@@ -31,14 +33,15 @@ struct ImportOptions {
   std::string utc_offset;                 ///< For times that state none. Empty for UTC.
   std::optional<char> decimal_mark;       ///< Naming it also admits thousands separators and currency signs.
   bool apostrophe_thousands = false;      ///< 110'165 is a whole number, and not a price in ticks.
+  bool no_final_break = false;            ///< The last row may lack its line break.
 
   std::size_t max_bad_rows = 0;  ///< This many may be left out before the file is refused.
-  bool trusted = false;          ///< The checks on values are overruled.
-  bool alone = false;            ///< The options that the schema remembers do not apply.
+  Checks overruled;
+  bool alone = false;  ///< The options that the schema remembers do not apply.
 
   /// What is left to say once a source holds all the others.
   [[nodiscard]] ImportOptions allowances() const {
-    return {.encoding = encoding, .max_bad_rows = max_bad_rows, .trusted = trusted};
+    return {.encoding = encoding, .max_bad_rows = max_bad_rows, .overruled = overruled};
   }
 };
 

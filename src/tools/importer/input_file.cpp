@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <fstream>
+
 #include "base/record/basics.h"
 
 namespace kestrel::importer {
@@ -20,6 +22,12 @@ InputFile::InputFile(std::filesystem::path path) : path_(std::move(path)) {
   }
   size_ = whole.size();
   held_ = std::make_shared<const std::string>(std::move(whole));
+}
+
+bool InputFile::is_packed() const {
+  std::string start(4, '\0');
+  if (!held_) std::ifstream(path_).read(start.data(), std::ssize(start));
+  return start.starts_with("\x1F\x8B") || start == "PK\3\4";
 }
 
 csv::TextSource InputFile::text(const std::string& encoding) const {

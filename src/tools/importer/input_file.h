@@ -15,6 +15,8 @@ class InputFile {
   explicit InputFile(std::filesystem::path path);
 
   [[nodiscard]] std::string name() const { return path_.string(); }
+  /// Whether it is a gzip or a zip, either of which shows it if it was cut. Standard input counts as plain.
+  [[nodiscard]] bool is_packed() const;
   /// From its start, in UTF-8. An empty `encoding` converts nothing.
   [[nodiscard]] csv::TextSource text(const std::string& encoding) const;
   /// How many times over it has been read so far. A compressed file counts too many. Any thread may ask.

@@ -116,16 +116,16 @@ bool RecordMaker::is_record(const csv::TableRow& row) const {
 
 void RecordMaker::check_quotes() const {
   if (!swallowing_line_) return;
-  throw InputError(fmt::format(
-      "line {}: a stray quote may have swallowed rows. If none has, give --trust-file", *swallowing_line_));
+  throw InputError(fmt::format("line {}: a stray quote may have swallowed rows. If none has, give {}",
+                               *swallowing_line_, option_against(Check::kQuotes)));
 }
 
 void RecordMaker::check_against_header(std::size_t header_width) const {
   if (!width_ || *width_ <= header_width || rows_ >= kRowsThatShowAHabit) return;
   throw InputError(
       fmt::format("its rows have {} cells for {} columns, so a separator may split a value. If none does, "
-                  "give --trust-file",
-                  *width_, header_width));
+                  "give {}",
+                  *width_, header_width, option_against(Check::kWidth)));
 }
 
 std::string RecordMaker::key_of(const csv::TableRow& row) const {
@@ -142,7 +142,7 @@ const Row& RecordMaker::read(const csv::TableRow& row) {
   check_width(row);
   check_not_missing_from_export(source_, row);
   watch_line_breaks(row);
-  watch_last_cell(row.cells.back());
+  ++rows_;
   values_[kKeyField] = key_of(row);
   is_delete_ = delete_column_ && csv::trimmed(row.cells[*delete_column_]) == source_.deletes->cell;
   for (std::size_t at = 0; at < fields_.size() && !is_delete_; ++at) {
@@ -183,10 +183,6 @@ void RecordMaker::absorb(const RecordMaker& later) {
     decimals_[field].numbers += later.decimals_[field].numbers;
     decimals_[field].most = std::max(decimals_[field].most, later.decimals_[field].most);
   }
-  if (later.rows_ == 0) return;
-  least_tail_ = std::min({least_tail_, later.least_tail_, rows_ > 0 ? last_tail_ : SIZE_MAX});
-  most_tail_ = std::max({most_tail_, later.most_tail_, last_tail_});
-  last_tail_ = later.last_tail_;
   rows_ += later.rows_;
 }
 
@@ -215,26 +211,6 @@ void RecordMaker::check_decimal_mark(char separator) const {
                   two_way_->describe(),
                   two_way_->text.find(source_.decimal_mark.value_or('.')) == std::string::npos ? "thousands"
                                                                                                : "decimals"));
-}
-
-/// A cell's tail is 0 if it is empty, 1 if it has no decimal mark, and one more for the mark and each
-/// decimal.
-void RecordMaker::watch_last_cell(std::string_view cell) {
-  if (rows_++ > 0) {
-    least_tail_ = std::min(least_tail_, last_tail_);
-    most_tail_ = std::max(most_tail_, last_tail_);
-  }
-  const std::size_t mark = cell.rfind(source_.decimal_mark.value_or('.'));
-  last_tail_ = cell.empty() ? 0 : 1 + cell.size() - std::min(mark, cell.size());
-}
-
-void RecordMaker::check_last_cell() const {
-  const bool is_short = last_tail_ < least_tail_ && (last_tail_ == 0 || least_tail_ == most_tail_);
-  if (rows_ < (last_tail_ == 0 ? kRowsThatShowAHabit : 2) || !is_short) return;
-  throw InputError(
-      "its last row has no line break, and ends sooner than all the others, so the file may be cut short. If "
-      "it "
-      "is whole, give --trust-file");
 }
 
 }  // namespace kestrel::importer

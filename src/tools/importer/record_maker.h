@@ -41,8 +41,6 @@ class RecordMaker {
   [[nodiscard]] std::map<FieldIndex, std::size_t> too_few_decimals() const;
   /// Refuses rows that are wider than their header, unless there are enough to show that as a habit.
   void check_against_header(std::size_t header_width) const;
-  /// For a file that ends within its last row. Refuses a last cell that is shorter than all above it.
-  void check_last_cell() const;
   /// Refuses a cell of several lines that reads as rows.
   void check_quotes() const;
 
@@ -58,7 +56,6 @@ class RecordMaker {
   void check_width(const csv::TableRow& row);
   [[nodiscard]] std::string key_of(const csv::TableRow& row) const;
   void watch_number(std::string_view cell, FieldIndex field, std::uint64_t line);
-  void watch_last_cell(std::string_view cell);
 
   const Source& source_;
   const Schema& schema_;
@@ -77,9 +74,6 @@ class RecordMaker {
   bool is_mark_proved_ = false;
   std::optional<CellAt> two_way_;
   std::size_t rows_ = 0;
-  std::size_t last_tail_ = 0;  ///< See watch_last_cell.
-  std::size_t least_tail_ = SIZE_MAX;
-  std::size_t most_tail_ = 0;
 };
 
 }  // namespace kestrel::importer

@@ -35,6 +35,7 @@ void for_each_option(const auto& visit, auto&... options) {
   visit("utc_offset", options.utc_offset...);
   visit("decimal_mark", options.decimal_mark...);
   visit("apostrophe_thousands", options.apostrophe_thousands...);
+  visit("no_final_break", options.no_final_break...);
 }
 
 template <typename T>

@@ -33,6 +33,8 @@ void check_source_columns(const Source& source) {
     if (!column.field.empty() && !fields.insert(column.field).second)
       refuse("fills the same field as another");
     if (column.steady && column.field.empty()) refuse("is steady, and so must fill a field");
+    if (column.only_when_listing.value_or(false) && source.role == Role::kUpdates)
+      refuse("is set only when listing, but its source lists no keys");
     if (currency_sign(column.sign) != column.sign) refuse("has a sign that is not one of $ € £ ¥ ₹ ₩");
     std::ignore = TimeSpelling(column.date_formats, source.utc_offset.empty() ? "Z" : source.utc_offset);
   }
@@ -99,6 +101,7 @@ void check_source(const Source& source) {
   if (source.columns.empty()) throw InputError("it has no columns");
   check_source_key(source);
   check_source_columns(source);
+  if (source.is_foreign("")) throw InputError("a foreign prefix cannot be empty");
   if (!source.encoding.empty()) csv::decoded(csv::whole_text(""), source.encoding);
   if (!source.expires.empty()) std::ignore = source.column(source.expires);
   if (!source.deletes) return;
@@ -124,6 +127,11 @@ void check_source(const Source& source, const Schema& schema) {
 std::optional<FieldIndex> expiry_field(const Source& source, const Schema& schema) {
   if (source.expires.empty()) return std::nullopt;
   return schema.find(source.columns[source.column(source.expires)].field);
+}
+
+bool Source::is_foreign(std::string_view record_key) const {
+  return std::ranges::any_of(foreign_prefixes,
+                             [&](const std::string& prefix) { return record_key.starts_with(prefix); });
 }
 
 bool Source::lacks_steady_column() const {

@@ -10,8 +10,6 @@
 
 namespace kestrel::importer {
 
-inline constexpr std::uint32_t kUsualGraceDays = 30;
-inline constexpr std::uint32_t kMostGraceDays = 3650;
 /// The name of the source that `create` declares.
 inline constexpr std::string_view kFirstSource = "main";
 
@@ -33,6 +31,9 @@ struct SourceColumn {
   /// Only in a correction: cells that stand for no value in some sources of the field, and not in others.
   std::vector<std::string> doubted_marks;
   std::size_t decimals = 0;  ///< Among many numbers, some are written with this many.
+  /// Whether it sets its field only for a key that it lists. By default it is so if a stream writes that
+  /// field.
+  std::optional<bool> only_when_listing;
 
   bool operator==(const SourceColumn&) const = default;
 };
@@ -56,10 +57,8 @@ struct DeleteMark {
 struct Source {
   std::string name;
   Role role = Role::kLists;
-  /// How long a dropped key stays marked. Unless it is declared, no absence deletes values that the source's
-  /// files could not bring back.
-  std::optional<std::uint32_t> grace_days;
-  std::string expires;  ///< The header of a column that fills a timestamp field.
+  std::vector<std::string> foreign_prefixes;  ///< Of keys that are others', though a file of it has had them.
+  std::string expires;                        ///< The header of a column that fills a timestamp field.
   std::optional<DeleteMark> deletes;
   SourceKey key;
   RepeatedKeys repeated_keys = RepeatedKeys::kRefuse;
@@ -73,6 +72,8 @@ struct Source {
   bool apostrophe_thousands = false;
   std::string utc_offset;  ///< For times that state none. Empty for UTC.
 
+  /// Otherwise a plain file that ends within a row is refused, since its last cell may have been cut.
+  bool no_final_break = false;
   bool has_header = true;
   bool nothing_steady = false;  ///< Lets a source with no header do without a steady column.
   // Each line is a csv::LinePattern.
@@ -81,6 +82,7 @@ struct Source {
   std::vector<std::string> below;    ///< Every line below the table, in order.
   std::vector<SourceColumn> columns;
 
+  [[nodiscard]] bool is_foreign(std::string_view record_key) const;
   /// Nothing would show columns that change places, so all are held to be steady until the source says more.
   [[nodiscard]] bool lacks_steady_column() const;
   /// The headers, with a repeated one numbered as in Bid_2, and an empty one called column_1 or the like.

@@ -89,6 +89,7 @@ void add_options(Source& source, const ImportOptions& options) {
   if (!options.utc_offset.empty()) source.utc_offset = options.utc_offset;
   if (options.repeated_keys != RepeatedKeys::kRefuse) source.repeated_keys = options.repeated_keys;
   source.trim = source.trim || options.trim;
+  source.no_final_break = source.no_final_break || options.no_final_break;
   source.apostrophe_thousands = source.apostrophe_thousands || options.apostrophe_thousands;
   add_entries(source, options, options.no_value, &SourceColumn::no_value);
   add_entries(source, options, options.date_formats, &SourceColumn::date_formats);
@@ -137,7 +138,7 @@ void add_declared_meanings(Source& correction, const std::vector<Source>& declar
       correction.trim = correction.trim || source.trim;
       correction.doubts_decimal_mark = correction.doubts_decimal_mark || source.decimal_mark == ',';
     }
-    add_declared_marks(column, marks, options.trusted);
+    add_declared_marks(column, marks, options.overruled.contains(Check::kNoValue));
     // Where the sources differ, only a cell that needs neither is read.
     if (date_formats.size() > 1) column.date_formats.clear();
     if (date_formats.size() == 1) column.date_formats = *date_formats.begin();

@@ -129,13 +129,18 @@ std::vector<std::uint64_t> read_rows(const InputFile& file, Source source, const
     throw Misfit(fmt::format("bad rows ({}{}):{}", bad_rows.count(), unread || uncounted ? " or more" : "",
                              bad_rows.lines()));
   table.finish();
+  if (table.ends_within_row() && !source.no_final_break && !file.is_packed()) {
+    throw InputError(
+        "its last row has no line break, so the file may have been cut within its last cell. If it is whole, "
+        "give --no-final-break. If its provider never writes one, say `no_final_break = true` in the source");
+  }
   if (!options.decimal_mark) maker.check_decimal_mark(table.separator());
-  if (!options.trusted) maker.check_quotes();
-  if (!options.trusted) maker.check_against_header(table.header_width());
-  if (!options.trusted && table.ends_within_row()) maker.check_last_cell();
+  if (!options.overruled.contains(Check::kQuotes)) maker.check_quotes();
+  if (!options.overruled.contains(Check::kWidth)) maker.check_against_header(table.header_width());
+
   read.fields = maker.fields();
   read.too_few_decimals = maker.too_few_decimals();
-  if (table.ends_within_row()) read.unended_field = schema.find(source.columns.back().field);
+
   read.is_wider_than_header = maker.width() > table.header_width();
   read.left_out = table.lines_between();
   for (const csv::StoredRow& row : table.rows_around()) {
@@ -258,6 +263,7 @@ bool is_export(const InputFile& file, const Schema& schema) {
 RecordSet read_sample_updates(const InputFile& file, const Schema& schema) {
   Source source = correction_source(file, schema);
   for (SourceColumn& column : source.columns) column.exponents = column.leading_zeros = true;
+  source.no_final_break = true;
   return naming_file(file, "", [&] {
     FileRecords read;
     read_rows(file, source, schema, {}, read);

@@ -19,7 +19,6 @@ struct FileRecords {
   std::set<std::string, std::less<>> left_out;
   std::size_t bad_rows = 0;        ///< Left out, as the options allowed. Their keys may be missing above.
   std::vector<std::string> notes;  ///< For the person who runs the import.
-  std::optional<FieldIndex> unended_field;  ///< That of the last row's last cell, if no line break follows.
   bool is_wider_than_header = false;
   /// The most decimals in each column of many numbers, if the source declares more.
   std::map<FieldIndex, std::size_t> too_few_decimals;

@@ -63,7 +63,7 @@ auto is_misfit(std::string_view difference) {
 
 TEST_F(SourceReader, GivesTheSameRecordsHoweverTheFileWasSaved) {
   for (const char* text : {"Symbol,Bid,Name\nB,2,\nA,1.5,x y\n", "Symbol, Bid, Name\nA, 1.5, x y\nB, 2, \n",
-                           "\xEF\xBB\xBFSYMBOL;bid;Name\r\nA;1.5;x y\r\n;;\r\nB;2;",
+                           "\xEF\xBB\xBFSYMBOL;bid;Name\r\nA;1.5;x y\r\n;;\r\nB;2;\r\n",
                            "\nSymbol\tBid\tName\t\rA\t1.5\tx y\t\rB\t2\t\t\r",
                            "sep=|\nSymbol|Bid|Name\n=\"A\"| 1.5 |\"x y\"\nB|2|\n",
                            "Symbol,Bid,Name\nA,1.5,x y\n\xEF\xBB\xBFSymbol,Bid,Name\nB,2,\n"}) {
@@ -97,7 +97,7 @@ TEST_F(SourceReader, HoldsTheLinesAroundTheTableAgainstTheSource) {
   EXPECT_THAT(read(top), is_misfit("line 5 is 'B, 2, y', where the source has 'End' below its table"));
   EXPECT_THAT(read(top + "Shares\nRecords: 2\nEnd\n"), is_misfit("line 6: it has 1 cells"));
   EXPECT_THAT(
-      read(top + "Records: 3\nEnd\n", {.trusted = true}),
+      read(top + "Records: 3\nEnd\n", {.overruled = {Check::kCount}}),
       AllOf(HasSubstr("line 6 says 'Records: 3', and the file has 2"), Not(HasSubstr("source apply"))));
   EXPECT_THAT(read("Prices in GBp,24 Feb 2025\n" + head),
               is_misfit("line 1 is 'Prices in GBp, 24 Feb 2025'"));
@@ -154,14 +154,27 @@ TEST_F(SourceReader, SeesWhatCuttingOrAStrayQuoteHasDone) {
   EXPECT_THAT(read(head + "A,950,\nB,1,010,\n"), HasSubstr("line 3: it has 4 cells"));
   source.columns[2].field = "";
   EXPECT_THAT(read(head + "A,1,\"\nB,2,y\nC,3,\"\n"), HasSubstr("stray quote"));
-  source.columns.pop_back();
-  std::string whole = "Symbol,Bid\n";
-  for (char key = 'A'; key < 'M'; ++key) whole += fmt::format("{},950.25\n", key);
-  EXPECT_THAT(read(whole + "Z,950.25"), testing::EndsWith("Z 950.250"));
-  for (const char* cut : {"Z,950.2", "Z,95", "Z,"})
-    EXPECT_THAT(read(whole + cut), HasSubstr("--trust-file")) << cut;
-  EXPECT_THAT(read(whole + "Z,950.2\n"), testing::EndsWith("Z 950.200"));
-  EXPECT_THAT(read(whole + "Z,950.2", {.trusted = true}), testing::EndsWith("Z 950.200"));
+}
+
+TEST_F(SourceReader, StoresNoLastCellThatMayHaveBeenCut) {
+  const std::string whole = head + "A,1,Alpha\nD,2,Delta Inc\n";
+  for (std::size_t size = whole.rfind(',') + 1; size < whole.size(); ++size)
+    EXPECT_THAT(read(whole.substr(0, size)),
+                AllOf(HasSubstr("--no-final-break"), HasSubstr("no_final_break = true")))
+        << size;
+  for (const char* blank : {"", " ", "\xC2\xA0"})
+    EXPECT_THAT(read(whole + blank), testing::EndsWith("Delta Inc"));
+}
+
+TEST_F(SourceReader, NeedsNoFinalBreakIfThatIsDeclaredOrTheFileShowsItsEnd) {
+  const std::string text = head + "D,2,Delta";
+  EXPECT_EQ(read(text, {.no_final_break = true}), "D 2.000 Delta");
+  source.no_final_break = true;
+  source = parse_source(source_to_toml(source), "the test");
+  EXPECT_EQ(read(text), "D 2.000 Delta");
+  source.no_final_break = false;
+  source.below = {"End"};
+  EXPECT_EQ(read(text + "\nEnd"), "D 2.000 Delta");
 }
 
 TEST_F(SourceReader, ReadsTimesOnlyAsDeclared) {
@@ -227,9 +240,9 @@ TEST_F(SourceReader, TakesAHeaderOfFieldNamesForACorrection) {
 
 TEST_F(SourceReader, SeesASplitOrACutInAShortFile) {
   EXPECT_THAT(read(head + "A,1,250.00,\n"), HasSubstr("may split a value"));
-  EXPECT_EQ(read(head + "A,1,x,\n", {.trusted = true}), "A 1.000 x");
+  EXPECT_EQ(read(head + "A,1,x,\n", {.overruled = {Check::kWidth}}), "A 1.000 x");
   source.columns.pop_back();
-  EXPECT_THAT(read("Symbol,Bid\nA,18.50\nB,1"), HasSubstr("may be cut short"));
+  EXPECT_THAT(read("Symbol,Bid\nA,18.50\nB,1"), HasSubstr("may have been cut"));
 }
 
 TEST_F(SourceReader, LetsNoIgnoredColumnSwallowRows) {
@@ -246,7 +259,7 @@ TEST_F(SourceReader, TellsAnAddressFromSwallowedRows) {
     EXPECT_THAT(read(head + "A,1,\"1 Elm St\nSALEM, OR, 97301\"\n"), testing::StartsWith("A 1.000"));
     for (const char* rows : {"A,1,\"\nB,2,\"\n", "A,1,\"\nB,2,y\nC,n/a,\"\n"}) {
       EXPECT_THAT(read(head + rows), HasSubstr("stray quote")) << field;
-      EXPECT_THAT(read(head + rows, {.trusted = true}), testing::StartsWith("A 1.000"));
+      EXPECT_THAT(read(head + rows, {.overruled = {Check::kQuotes}}), testing::StartsWith("A 1.000"));
     }
   }
 }
@@ -307,7 +320,7 @@ TEST_F(SourceReader, JudgesAFileThatThreadsShareAsAWhole) {
   }
   EXPECT_THAT(read(text + "K0,1.5,n,\n"),
               HasSubstr("line 300002: it has 4 cells, and the first record has 3"));
-  EXPECT_THAT(read(text + "K0,1.5,"), HasSubstr("may be cut short"));
+  EXPECT_THAT(read(text + "K0,1.5,"), HasSubstr("may have been cut"));
   EXPECT_THAT(read(text + "K300000,1.5,n\n"), HasSubstr("is also on line 2"));
 }
 

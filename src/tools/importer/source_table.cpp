@@ -61,7 +61,9 @@ SourceTable::SourceTable(const InputFile& file, const Source& source, std::optio
 void SourceTable::open(const InputFile& file, char separator) {
   const auto watched = [this, text = file.text(source_.encoding)] {
     const std::string_view piece = text();
-    if (!piece.empty()) ends_in_break_ = piece.back() == '\n' || piece.back() == '\r';
+    const std::size_t last_break = piece.find_last_of("\r\n");
+    if (last_break != std::string::npos) has_unended_text_ = false;
+    has_unended_text_ = has_unended_text_ || csv::is_filled(piece.substr(last_break + 1));
     return piece;
   };
   fitted_ = 0;

@@ -37,7 +37,7 @@ class SourceTable {
   /// The header has a space after each separator, so the rows have one too.
   [[nodiscard]] bool is_padded() const { return is_padded_; }
   /// After the last row: whether the file ends with it, and without a line break.
-  [[nodiscard]] bool ends_within_row() const { return source_.below.empty() && !ends_in_break_; }
+  [[nodiscard]] bool ends_within_row() const { return source_.below.empty() && has_unended_text_; }
   /// Those so far that matched `between`.
   [[nodiscard]] const auto& lines_between() const { return lines_between_; }
   /// After the last row: the lines above and below the table.
@@ -56,7 +56,7 @@ class SourceTable {
   std::size_t fitted_ = 0;  ///< How many lines and headers fit under the separator that was last tried.
   std::size_t header_width_ = 0;
   bool is_padded_ = false;
-  bool ends_in_break_ = true;
+  bool has_unended_text_ = false;
   std::vector<csv::StoredRow> above_;
   std::deque<csv::StoredRow> ahead_;  ///< Read and not yet given. At the end, the lines below the table.
   csv::StoredRow given_;

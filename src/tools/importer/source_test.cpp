@@ -9,7 +9,7 @@ using testing::HasSubstr;
 
 constexpr std::string_view kEveryMember = R"(name = "nse.fo"
 role = "lists"
-grace_days = 7
+foreign_prefixes = ["FX:"]
 expires = "Expiry"
 deletes = { column = "Action", cell = "D" }
 key = { columns = ["Symbol", "Expiry"], joiner = "", pattern = "[A-Z\\.]+.*" }
@@ -67,7 +67,7 @@ TEST(SourceToml, NamesWhatIsWrong) {
   const std::vector<std::pair<std::string, std::string>> faults = {
       {key + columns + "grace = 3", "no such setting"},
       {key + columns + "role = 'list'", R"("lists" or "updates")"},
-      {key + columns + "grace_days = -1", "from 0"},
+      {key + columns + "foreign_prefixes = ['']", "cannot be empty"},
       {key + columns + "expires = 'day'", "no column 'day'"},
       {key + columns + "role = 'updates'\ndeletes = { column = 'a', cell = 'D' }", "cannot have deletes"},
       {name + columns + "key = { columns = ['id'] }\nhas_header = false", "must have a pattern"},

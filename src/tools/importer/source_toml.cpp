@@ -37,7 +37,7 @@ std::size_t choice_of(const SettingsTable& table, std::string_view key, const Wo
 
 SourceColumn parse_column(const SettingsTable& table) {
   table.allow_only({"header", "field", "steady", "sign", "exponents", "line_breaks", "leading_zeros",
-                    "no_value", "date_formats", "decimals"});
+                    "no_value", "date_formats", "decimals", "only_when_listing"});
   return {.header = table.text("header"),
           .field = table.text("field", ""),
           .steady = table.flag("steady", false),
@@ -47,14 +47,16 @@ SourceColumn parse_column(const SettingsTable& table) {
           .leading_zeros = table.flag("leading_zeros", false),
           .no_value = table.texts("no_value"),
           .date_formats = table.texts("date_formats"),
-          .decimals = static_cast<std::size_t>(table.integer("decimals", 0, kMaxScale, 0))};
+          .decimals = static_cast<std::size_t>(table.integer("decimals", 0, kMaxScale, 0)),
+          .only_when_listing = table.has("only_when_listing")
+                                   ? std::optional(table.flag("only_when_listing", false))
+                                   : std::nullopt};
 }
 
 void parse_terms(const SettingsTable& table, Source& source) {
   source.name = table.text("name");
   source.role = static_cast<Role>(choice_of(table, "role", role_words()));
-  if (table.has("grace_days"))
-    source.grace_days = static_cast<std::uint32_t>(table.integer("grace_days", 0, kMostGraceDays));
+  source.foreign_prefixes = table.texts("foreign_prefixes");
   source.expires = table.text("expires", "");
   if (table.has("deletes")) {
     const SettingsTable deletes = table.table("deletes");
@@ -78,6 +80,7 @@ void parse_layout(const SettingsTable& table, Source& source) {
     source.decimal_mark = choice_of(table, "decimal_mark", {".", ","}) == 0 ? '.' : ',';
   source.apostrophe_thousands = table.flag("apostrophe_thousands", false);
   source.utc_offset = table.text("utc_offset", "");
+  source.no_final_break = table.flag("no_final_break", false);
   source.has_header = table.flag("has_header", true);
   source.nothing_steady = table.flag("nothing_steady", false);
   source.above = table.texts("above");
@@ -132,13 +135,14 @@ std::string column_to_toml(const SourceColumn& column) {
   out.text("no_value", column.no_value);
   out.text("date_formats", column.date_formats);
   if (column.decimals > 0) out.always("decimals", column.decimals);
+  if (column.only_when_listing) out.always("only_when_listing", *column.only_when_listing);
   return out.in_braces();
 }
 
 void print_terms(const Source& source, TomlMembers& out) {
   out.always("name", toml_value(source.name));
   out.always("role", toml_value(role_words()[static_cast<std::size_t>(source.role)]));
-  if (source.grace_days) out.always("grace_days", *source.grace_days);
+  out.text("foreign_prefixes", source.foreign_prefixes);
   out.text("expires", source.expires);
   if (source.deletes) {
     out.always("deletes", fmt::format("{{ column = {}, cell = {} }}", toml_value(source.deletes->column),
@@ -164,6 +168,7 @@ void print_layout(const Source& source, TomlMembers& out) {
   if (source.decimal_mark) out.text("decimal_mark", std::string(1, *source.decimal_mark));
   out.flag("apostrophe_thousands", source.apostrophe_thousands);
   out.text("utc_offset", source.utc_offset);
+  out.flag("no_final_break", source.no_final_break);
   if (!source.has_header) out.always("has_header", false);
   out.flag("nothing_steady", source.nothing_steady);
   print_lines("above", source.above);
@@ -178,9 +183,28 @@ void print_layout(const Source& source, TomlMembers& out) {
 
 Source parse_source(std::string_view toml, const std::string& origin) {
   const SettingsTable table = SettingsTable::parse(toml, origin);
-  table.allow_only({"name", "role", "grace_days", "expires", "deletes", "key", "repeated_keys", "separator",
-                    "encoding", "trim", "decimal_mark", "apostrophe_thousands", "utc_offset", "has_header",
-                    "nothing_steady", "above", "between", "below", "columns"});
+  // Sources of 0.6.0 and earlier may have grace_days, which now means nothing.
+  table.allow_only({"name",
+                    "role",
+                    "grace_days",
+                    "foreign_prefixes",
+                    "expires",
+                    "deletes",
+                    "key",
+                    "repeated_keys",
+                    "separator",
+                    "encoding",
+                    "trim",
+                    "decimal_mark",
+                    "apostrophe_thousands",
+                    "utc_offset",
+                    "no_final_break",
+                    "has_header",
+                    "nothing_steady",
+                    "above",
+                    "between",
+                    "below",
+                    "columns"});
   Source source;
   parse_terms(table, source);
   parse_layout(table, source);

@@ -8,7 +8,6 @@
 
 #include "base/record/text.h"
 #include "tools/importer/record_maker.h"
-#include "tools/loader/load_plan.h"
 #include "tools/loader/strayed_prices.h"
 
 namespace kestrel::loader {
@@ -75,7 +74,7 @@ bool CommonFactors::is_common(std::span<const PriceChange> changes, const PriceC
          100 * alike >= kCommonPercent * judged;
 }
 
-void CommonFactors::check() {
+void CommonFactors::check(const Checks& overruled) {
   const std::vector<bool> is_price = importer::price_flags(schema_);
   for (auto& [index, changes] : columns_) {
     if (changes.empty()) continue;
@@ -83,11 +82,11 @@ void CommonFactors::check() {
     std::ranges::sort(changes, {},
                       [&](const PriceChange& change) { return file_.records.line(change.index); });
     if (have_strayed(changes)) {
-      throw LoadRefused(
-          Objection::kUnsteady,
+      object_unless(
+          overruled, Check::kShifted, Objection::kUnsteady,
           fmt::format(
               "many values of {} are far from the feed's, and like those of other keys, so that column may "
-              "have been shifted or sorted alone. If they are right, give --trust-file",
+              "have been shifted or sorted alone. If they are right",
               in_quotes(field.name)));
     }
     // Other prices, such as limits and strikes, may well be set by one factor.
@@ -95,11 +94,11 @@ void CommonFactors::check() {
     const auto median = changes.begin() + std::ssize(changes) / 2;
     std::ranges::nth_element(changes, median, {}, &PriceChange::factor);
     if (!is_common(changes, *median)) continue;
-    throw LoadRefused(
-        Objection::kOtherUnit,
+    object_unless(
+        overruled, Check::kFactor, Objection::kOtherUnit,
         fmt::format(
             "nearly all values of {} are {:.3g} times the feed's, so they may be in another currency or "
-            "unit. Line {} has {} for {}, and the feed {}. If they are right, give --trust-file",
+            "unit. Line {} has {} for {}, and the feed {}. If they are right",
             in_quotes(field.name), median->factor(), file_.records.line(median->index),
             format_value(field, median->given), in_quotes(file_.records.key(median->index)),
             format_value(field, median->live)));

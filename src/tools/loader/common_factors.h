@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "tools/importer/source_reader.h"
+#include "tools/loader/load_plan.h"
 
 namespace kestrel::loader {
 
@@ -24,7 +24,7 @@ class CommonFactors {
   void add(std::size_t index, FieldIndex field, const Value& live, const Value& given);
   /// Throws LoadRefused if nearly all of a column has moved further, or more evenly, than a market does, or
   /// has left its rows.
-  void check();
+  void check(const Checks& overruled);
 
  private:
   [[nodiscard]] static bool is_common(std::span<const PriceChange> changes, const PriceChange& median);

@@ -25,9 +25,9 @@ class FeedRecords {
 struct FeedView {
   FeedRecords& records;
   Schema schema;
-  loads::LoadState state;                     ///< Only its day, its sources and, if asked for, its ledger.
-  std::vector<std::string> prefixes;          ///< Of the keys that this publisher may list and drop.
-  std::vector<loads::PublisherRange> others;  ///< Of the other publishers.
+  loads::LoadState state;             ///< Only its day, its sources and, if asked for, its ledger.
+  std::vector<std::string> prefixes;  ///< Of the keys that this publisher may list and drop.
+  std::vector<loads::Stream> streams;
 
   [[nodiscard]] bool may_roll(std::string_view key) const;
   [[nodiscard]] Listers listers_of(std::string_view key) const;

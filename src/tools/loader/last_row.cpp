@@ -8,7 +8,6 @@
 
 #include "base/csv/column_name.h"
 #include "base/record/text.h"
-#include "tools/loader/load_plan.h"
 
 namespace kestrel::loader {
 namespace {
@@ -17,12 +16,6 @@ namespace {
 constexpr std::size_t kRecordsThatShowAHabit = 10;
 /// A column of ratings or sectors has fewer.
 constexpr std::size_t kTextsThatShowNames = 256;
-
-bool has_lost_a_digit(const Value& live, const Value& given) {
-  const auto* before = std::get_if<std::int64_t>(&live);
-  const auto* after = std::get_if<std::int64_t>(&given);
-  return before != nullptr && after != nullptr && *after > 0 && *after < *before / 5;
-}
 
 bool is_written_as_label(const Value& value) {
   const auto* text = std::get_if<std::string>(&value);
@@ -86,7 +79,6 @@ void LastRow::add(std::size_t index, const std::optional<Row>& live) {
     const Value& given = row[file_.fields[at]];
     column.filled += has_value(given) ? 1 : 0;
     column.changed += live && (*live)[at] != given ? 1 : 0;
-    column.shrunk += live && has_lost_a_digit((*live)[at], given) ? 1 : 0;
     if (is_written_as_label(given)) {
       ++column.labels;
       if (live && has_value((*live)[at]) && !is_written_as_label((*live)[at])) column.new_label = index;
@@ -136,35 +128,21 @@ bool LastRow::is_trailer() const {
          (sums > 1 || (gaps > 0 && (counts || renames || sums > 0)) || (renames && labels));
 }
 
-bool LastRow::is_cut() const {
-  const auto at =
-      static_cast<std::size_t>(std::ranges::find(file_.fields, file_.unended_field) - file_.fields.begin());
-  if (!live_ || at == columns_.size() || file_.records.size() <= kRecordsThatShowAHabit) return false;
-  const Value given = file_.records.row(index_)[file_.fields[at]];
-  // A number that still has decimals has all its digits before them.
-  return has_lost_a_digit((*live_)[at], given) && 50 * columns_[at].shrunk < file_.records.size() &&
-         RE2::FullMatch(format_value(schema_.fields[file_.fields[at]], given), R"(\d+(\.0*)?)");
-}
-
-void LastRow::check() const {
+void LastRow::check(const Checks& overruled) const {
   for (const Column& column : columns_) {
     std::optional<std::size_t> heading = column.labels > 1 ? std::nullopt : column.new_label;
     if (!heading && column.texts.size() >= std::min(kTextsThatShowNames, file_.records.size() / 2))
       heading = column.replaced;
     if (!heading || 10 * column.changed >= file_.records.size()) continue;
-    throw LoadRefused(
-        Objection::kRemark,
-        fmt::format("line {} may be a heading, and would overwrite {}. If it is right, give --trust-file",
-                    file_.records.line(*heading), in_quotes(file_.records.key(*heading))));
+    object_unless(overruled, Check::kHeading, Objection::kRemark,
+                  fmt::format("line {} may be a heading, and would overwrite {}. If it is right",
+                              file_.records.line(*heading), in_quotes(file_.records.key(*heading))));
   }
-  if (file_.records.size() == 0 || (!is_trailer() && !is_cut())) return;
-  throw LoadRefused(
-      Objection::kRemark,
-      fmt::format("the last record, {} on line {}, {}. If it is right, give --trust-file",
-                  in_quotes(file_.records.key(index_)), file_.records.line(index_),
-                  is_cut() ? "has no line break and ends with far less than the feed's number, so the file "
-                             "may be cut short"
-                           : "is so unlike the others and the feed's that it may be a trailer or a remark"));
+  if (file_.records.size() == 0 || !is_trailer()) return;
+  object_unless(overruled, Check::kTrailer, Objection::kRemark,
+                fmt::format("the last record, {} on line {}, is so unlike the others and the feed's that it "
+                            "may be a trailer or a remark. If it is right",
+                            in_quotes(file_.records.key(index_)), file_.records.line(index_)));
 }
 
 }  // namespace kestrel::loader

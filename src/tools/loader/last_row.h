@@ -1,9 +1,9 @@
-// Judges a file's last record, which may be a trailer that fits every column, or may have been cut.
+// Judges a file's last record, which may be a trailer that fits every column.
 #pragma once
 
 #include <set>
 
-#include "tools/importer/source_reader.h"
+#include "tools/loader/load_plan.h"
 
 namespace kestrel::loader {
 
@@ -14,16 +14,15 @@ class LastRow {
 
   /// For each of the file's records. `live` has the feed's value for each of the file's fields.
   void add(std::size_t index, const std::optional<Row>& live);
-  /// Throws LoadRefused if it has two signs of a trailer, or its last number seems to lack digits. A heading
-  /// that would replace a name is refused anywhere.
-  void check() const;
+  /// Throws LoadRefused if it has two signs of a trailer. A heading that would replace a name is refused
+  /// anywhere.
+  void check(const Checks& overruled) const;
 
  private:
   /// What the other records have in one of the file's fields.
   struct Column {
     std::size_t filled = 0;
     std::size_t changed = 0;
-    std::size_t shrunk = 0;
     std::size_t labels = 0;
     std::optional<std::size_t> new_label;  ///< A record that has one in place of the feed's other text.
     std::optional<std::size_t> replaced;   ///< One with quite another text, and no number near the feed's.
@@ -35,7 +34,6 @@ class LastRow {
 
   void note_if_replaced(std::size_t index, const Row& row, const Row& live);
   [[nodiscard]] bool is_trailer() const;
-  [[nodiscard]] bool is_cut() const;
 
   const Schema& schema_;
   const importer::FileRecords& file_;

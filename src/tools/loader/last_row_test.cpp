@@ -13,7 +13,7 @@ struct FilesEnd : testing::Test {
         key = { columns = ["Symbol"] }
         columns = [{ header = "Symbol" }, { header = "Name", field = "name" }, { header = "Close", field = "close" },
                    { header = "Lot", field = "lot" }])");
-    feed.load(file_with("END,Endeavour,900,700\nT,Tau,800,6231\n"), "", {.trusted = true});
+    feed.load(file_with("END,Endeavour,900,700\nT,Tau,800,6231\n"), "", {.overruled = {Check::kRemark}});
   }
 
   /// Its twenty closes sum to 2190, and its lots to 20190.
@@ -72,9 +72,9 @@ TEST_F(FilesEnd, NorIsANewRatingOnADayWithNoPrice) {
 }
 
 TEST_F(FilesEnd, AWholeNumberThatWasCutIsNotStored) {
-  EXPECT_EQ(ending_with("T,Tau,800,623"), Objection::kRemark);
+  EXPECT_THROW(ending_with("T,Tau,800,623"), InputError);
+  EXPECT_THROW(ending_with("T,Tau,800,5000"), InputError);
   EXPECT_EQ(ending_with("T,Tau,800,623\n"), std::nullopt);
-  EXPECT_EQ(ending_with("T,Tau,800,5000"), std::nullopt);
 }
 
 TEST_F(FilesEnd, NorIsAKeyThatASpreadsheetMadeADate) {

@@ -34,13 +34,6 @@ std::vector<std::string> texts_in(const Reply& list) {
   return texts;
 }
 
-std::vector<loads::PublisherRange> publishers_in(const Reply& list) {
-  std::vector<loads::PublisherRange> others(list.size());
-  for (std::size_t at = 0; at < list.size(); ++at)
-    others[at] = {texts_in(list[at][1]), list[at][0].text() == "1"};
-  return others;
-}
-
 }  // namespace
 
 LiveFeed::LiveFeed(const FeedAccess& access, const Notes& on_note)
@@ -71,8 +64,9 @@ FeedView LiveFeed::view(Ledger ledger) {
     const std::string sources = ask_text({"KESTREL.LEDGER", "SOURCES"});
     Reader in(as_bytes(sources));
     view.state = loads::read_dated_sources(in);
-    link_.ask({"KESTREL.LEDGER", "OTHERS"},
-              [&](ReplyReader& replies) { view.others = publishers_in(replies.next()); });
+    const std::string streams = ask_text({"KESTREL.LEDGER", "STREAMS"});
+    Reader streams_in(as_bytes(streams));
+    view.streams = loads::read_streams(streams_in);
   } catch (const Refusal& refusal) {
     throw InputError(fmt::format(
         "nothing was changed: the servers run release {}, and did not give their sources ({}). If that is an "

@@ -30,6 +30,10 @@ std::string_view verb_of(SourceClaim::Kind kind) {
 
 }  // namespace
 
+void object_unless(const Checks& overruled, Check check, Objection why, const std::string& reason) {
+  if (!overruled.contains(check)) throw LoadRefused(why, reason + ", give " + option_against(check));
+}
+
 void LoadSummary::Keys::add(std::string_view key) {
   if (++count <= kKeysShown) first.emplace_back(key);
 }
@@ -58,8 +62,8 @@ void BatchText::add_step(std::size_t step) {
     const KeyToClaim& one = plan_.claims[step - plan_.writes.size()];
     return claim(one.kind, one.source, one.key, one.leaves);
   }
-  // Every column is sent, so that the record equals its row even if somebody has changed it since it was
-  // read.
+  // Unchanged values are sent too, so that the record equals its row even if somebody has changed it since it
+  // was read.
   const RecordToWrite& write = plan_.writes[step];
   const Row row = file_.records.row(write.index);
   resp::RespWriter out(text_);
@@ -67,11 +71,13 @@ void BatchText::add_step(std::size_t step) {
     out.bulk(schema_.fields[field].name);
     out.bulk(format_value(schema_.fields[field], row[field]));
   };
-  out.array(4 + 2 * file_.fields.size());
+  out.array(4 + 2 * (file_.fields.size() - write.left.count()));
   out.bulk("HSET");
   out.bulk(file_.records.key(write.index));
   add(kKeyField);
-  for (const FieldIndex field : file_.fields) add(field);
+  for (const FieldIndex field : file_.fields) {
+    if (!write.left[field]) add(field);
+  }
   ++commands_;
   writes_ = true;
   if (write.lists) claim(plan_.listing, plan_.source, file_.records.key(write.index));
@@ -115,8 +121,7 @@ std::pair<std::string, std::size_t> BatchText::finish() && {
     const std::string series = std::to_string(leaves);
     for (std::size_t start = 0; start < keys.size(); start += kKeysInCommand) {
       std::vector<std::string_view> words{"KESTREL.LOAD", verb_of(kind), source};
-      if (leaves != 0)
-        words = {"KESTREL.LOAD", kind == SourceClaim::Kind::kList ? "ADOPT" : "EXPIRE", source, series};
+      if (leaves != 0) words = {"KESTREL.LOAD", "ADOPT", source, series};
       std::ranges::copy(std::span(keys).subspan(start, std::min(kKeysInCommand, keys.size() - start)),
                         std::back_inserter(words));
       add_command(request_of(words));

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/record/load_step.h"
+#include "server/loads/streams.h"
 #include "tools/importer/source_reader.h"
 
 namespace kestrel::loader {
@@ -24,6 +25,7 @@ enum class Objection : std::uint8_t {
   kRespelledKey,
   kRemark,
   kForeignMark,  ///< The field for marks has a value that the feed did not put there.
+  kMayBeLive,    ///< Nothing shows whether a stream writes a price that the file would change.
   kNotMarked,    ///< A key to purge is not one that the source has marked.
 };
 
@@ -34,6 +36,12 @@ class LoadRefused : public InputError {
 
   Objection objection;
 };
+
+using importer::Check;
+using importer::Checks;
+
+/// Throws LoadRefused unless the check is overruled. `reason` ends with a clause such as "If it is right".
+void object_unless(const Checks& overruled, Check check, Objection why, const std::string& reason);
 
 struct LoadSummary {
   struct Keys {
@@ -51,16 +59,25 @@ struct LoadSummary {
   Keys marked;
   Keys spared;  ///< They are marked too, but may be somebody else's.
   Keys deleted;
-  Keys overdue;  ///< Their grace has ended, but they have values that no file of the source could bring back.
   Keys kept;     ///< The source gives them up or names them as deleted, but they are not its own alone.
   Keys unknown;  ///< The feed lacks them, and the source may not list them.
   std::size_t unchanged = 0;
+
+  /// Of the records that the feed has.
+  struct FieldChanges {
+    std::string name;
+    std::size_t changed = 0;
+    std::size_t left = 0;  ///< The file has another value, but sets the field only when it lists a key.
+    std::string why_left;
+  };
+  std::vector<FieldChanges> fields;  ///< One for each of the file's.
 };
 
 struct RecordToWrite {
   std::size_t index = 0;        ///< In the file's records.
   std::uint32_t air_bytes = 0;  ///< An estimate of the change's size on air.
   bool lists = false;           ///< The plan's source is to list the key.
+  loads::FieldSet left;         ///< The fields that keep the feed's values.
 };
 
 /// A claim on a key that is not written.
@@ -68,9 +85,7 @@ struct KeyToClaim {
   SourceClaim::Kind kind = SourceClaim::Kind::kDrop;
   std::string source;
   std::string key;
-  /// For a kList: any series that gives the key up. For a kDelete: its id in the ledger, if its grace has
-  /// ended.
-  SeriesId leaves = 0;
+  SeriesId leaves = 0;  ///< For a kList: any series that gives the key up.
 };
 
 struct LoadPlan {
@@ -80,7 +95,7 @@ struct LoadPlan {
       declaration;  ///< The words of a KESTREL.LOAD that goes with the first batch, if any.
   std::vector<RecordToWrite> writes;
   std::vector<KeyToClaim> claims;
-  /// The file's records that the source has only from the feed's first file or an old series. The ledger
+  /// The file's records that the source has only from a rebuild's file, or had left to others. The ledger
   /// learns of them after the load, in batches that change no record.
   std::vector<std::size_t> shared;
   LoadSummary summary;

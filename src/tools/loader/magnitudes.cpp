@@ -5,7 +5,6 @@
 #include <cmath>
 
 #include "base/record/text.h"
-#include "tools/loader/load_plan.h"
 
 namespace kestrel::loader {
 namespace {
@@ -78,32 +77,31 @@ bool Magnitudes::is_change_of_unit(const Column& column, int power) const {
   return differ && stands_out && share(move.count + column.steady) >= kLeastExplained;
 }
 
-void Magnitudes::check() const {
+void Magnitudes::check(const Checks& overruled) const {
   for (const FieldIndex index : file_.fields) {
     const Field& field = schema_.fields[index];
     const Column& column = columns_[index];
     if (column.changed >= kLeastRounded && column.rounded_up + column.rounded_down == column.changed &&
         std::min(column.rounded_up, column.rounded_down) >= kLeastValues) {
-      throw LoadRefused(Objection::kRounded,
-                        fmt::format("all {} new values of {} are the feed's own, rounded as a spreadsheet "
-                                    "would. If they are right, give --trust-file",
-                                    column.changed, in_quotes(field.name)));
+      object_unless(overruled, Check::kRounded, Objection::kRounded,
+                    fmt::format("all {} new values of {} are the feed's own, rounded as a spreadsheet "
+                                "would. If they are right",
+                                column.changed, in_quotes(field.name)));
     }
     if (4 * column.finer > column.compared) {
-      throw LoadRefused(Objection::kRounded,
-                        fmt::format("no number of {} has over {} decimals, unlike its source's and the "
-                                    "feed's, so they may have been "
-                                    "rounded. If they are right, give --trust-file",
-                                    in_quotes(field.name), file_.too_few_decimals.at(index)));
+      object_unless(overruled, Check::kRounded, Objection::kRounded,
+                    fmt::format("no number of {} has over {} decimals, unlike its source's and the "
+                                "feed's, so they may have been "
+                                "rounded. If they are right",
+                                in_quotes(field.name), file_.too_few_decimals.at(index)));
     }
     for (const auto& [power, move] : column.moves) {
       if (!is_change_of_unit(column, power)) continue;
-      throw LoadRefused(
-          Objection::kOtherUnit,
+      object_unless(
+          overruled, Check::kUnit, Objection::kOtherUnit,
           fmt::format("{} values of {} are about {:.0f} times {} than the feed's, so they may be in "
                       "another unit or split at a separator. Line {} has {} for {}, and the feed {}. If they "
-                      "are right, "
-                      "give --trust-file",
+                      "are right",
                       move.count, in_quotes(field.name), std::pow(10, std::abs(power)),
                       power > 0 ? "larger" : "smaller", file_.records.line(move.example),
                       format_value(field, file_.records.row(move.example)[index]),

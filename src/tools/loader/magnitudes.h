@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "tools/importer/source_reader.h"
+#include "tools/loader/load_plan.h"
 
 namespace kestrel::loader {
 
@@ -19,7 +19,7 @@ class Magnitudes {
   /// For the file's record of that index.
   void add(std::size_t index, FieldIndex field, const Value& live, const Value& given);
   /// Throws LoadRefused if a column seems to be in another unit than the feed's, or to be the feed's rounded.
-  void check() const;
+  void check(const Checks& overruled) const;
 
  private:
   /// The values that moved by about one power of ten.

@@ -8,7 +8,6 @@
 
 #include "base/csv/row_reader.h"
 #include "base/record/text.h"
-#include "tools/loader/load_plan.h"
 
 namespace kestrel::loader {
 namespace {
@@ -36,19 +35,20 @@ std::vector<std::string> earlier_spellings(std::string_view key) {
 }  // namespace
 
 void check_not_respelled(std::string_view key, std::span<const std::string_view> in_file,
-                         loads::SourceNumber source, const FeedView& feed) {
+                         loads::SourceNumber source, const FeedView& feed, const Checks& overruled) {
   for (const std::string& earlier : earlier_spellings(key)) {
     const std::optional<loads::Membership> member = feed.membership(earlier, source);
     const bool is_listed = member ? !member->dropped : feed.is_exported(earlier);
     if (!is_listed || std::ranges::binary_search(in_file, std::string_view(earlier))) continue;
-    throw LoadRefused(Objection::kRespelledKey,
-                      fmt::format("the file has the new key {} and lacks {}, so a spreadsheet may have "
-                                  "respelled it. If it is another key, give --trust-file",
-                                  in_quotes(key), in_quotes(earlier)));
+    object_unless(overruled, Check::kRespelled, Objection::kRespelledKey,
+                  fmt::format("the file has the new key {} and lacks {}, so a spreadsheet may have "
+                              "respelled it. If it is another key",
+                              in_quotes(key), in_quotes(earlier)));
   }
 }
 
-void check_no_remarks(const importer::FileRecords& file, std::span<const std::size_t> new_keys) {
+void check_no_remarks(const importer::FileRecords& file, std::span<const std::size_t> new_keys,
+                      const Checks& overruled) {
   static const RE2 kRemark(
       R"((?i)((grand|sub)[ _-]?)?(totals?|summe|gesamt|average|checksum):?|end([ _-]?of[ _-]?\w+)?|eof|trailer|footer|)"
       R"(((record|row)[ _-]?)?count:?|(records|rows):?|n/a|null|error|true|false|[.=_-]+)");
@@ -61,10 +61,10 @@ void check_no_remarks(const importer::FileRecords& file, std::span<const std::si
     const std::string key(records.key(index));
     if (!RE2::FullMatch(key, kRemark) && (2 * figures >= records.size() || !RE2::FullMatch(key, kDateOrZero)))
       continue;
-    throw LoadRefused(Objection::kRemark,
-                      fmt::format("line {} would list the new key {}, but it may be a remark or a spoilt "
-                                  "key. If it is a record, give --trust-file",
-                                  records.line(index), in_quotes(key)));
+    object_unless(overruled, Check::kRemark, Objection::kRemark,
+                  fmt::format("line {} would list the new key {}, but it may be a remark or a spoilt "
+                              "key. If it is a record",
+                              records.line(index), in_quotes(key)));
   }
 }
 

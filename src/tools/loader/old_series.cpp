@@ -7,7 +7,6 @@
 #include "base/os/checked_file.h"
 #include "base/record/drop_mark.h"
 #include "base/record/text.h"
-#include "tools/loader/own_marks.h"
 
 namespace kestrel::loader {
 namespace {
@@ -81,8 +80,6 @@ void check_declaration(const importer::Source& source, bool adopts, const FeedVi
   importer::check_source(source, feed.schema);
   check_marks_unused(feed);
   const std::optional<loads::SourceNumber> number = feed.state.sources.find(source.name);
-  // Only the present declaration shows where such values came from.
-  if (number) OwnMarks(feed).check_all_of(*number);
   if (source.role == importer::Role::kLists) return;
   if (adopts) throw LoadRefused(Objection::kWrongRole, "a source that only updates keys cannot adopt any");
   const FeedView::Counts counts = number ? feed.counts()[*number] : FeedView::Counts();

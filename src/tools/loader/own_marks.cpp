@@ -6,26 +6,20 @@
 
 #include "base/record/drop_mark.h"
 #include "base/record/text.h"
-#include "tools/importer/exports.h"
-#include "tools/loader/load_plan.h"
 
 namespace kestrel::loader {
+namespace {
 
-OwnMarks::OwnMarks(const FeedView& feed) : feed_(feed) {
-  for (const loads::SourceNumber number : feed.state.sources.numbers()) {
-    if (feed.state.sources[number].text.find(kDropMarkName) == std::string::npos) continue;
-    const std::optional<importer::Source> source = feed.readable_source(number);
-    if (source && !importer::ends_like_export(*source) &&
-        std::ranges::count(source->columns, kDropMarkName, &importer::SourceColumn::field) > 0)
-      filling_sources_.insert(number);
-  }
+std::optional<loads::Membership> unproven_drop(std::string_view key, const FeedView& feed) {
+  const std::optional<loads::Membership> drop = loads::Membership::drop_in(feed.listers_of(key));
+  return drop && !drop->is_loaded && !drop->is_spared ? drop : std::nullopt;
 }
 
-void OwnMarks::check(std::string_view key, const Value& value) const {
-  if (!has_value(value)) return;
-  const std::optional<loads::Membership> drop = loads::Membership::drop_in(feed_.listers_of(key));
-  if (drop && day_of_mark(std::get<std::int64_t>(value)) &&
-      (drop->is_loaded || drop->is_spared || !filling_sources_.contains(drop->source)))
+}  // namespace
+
+void check_is_mark(std::string_view key, const Value& value, const FeedView& feed) {
+  if (!has_value(value) ||
+      (loads::Membership::drop_in(feed.listers_of(key)) && day_of_mark(std::get<std::int64_t>(value))))
     return;
   throw LoadRefused(
       Objection::kForeignMark,
@@ -35,17 +29,24 @@ void OwnMarks::check(std::string_view key, const Value& value) const {
                   in_quotes(key), std::get<std::int64_t>(value), kDropMarkName));
 }
 
-void OwnMarks::check_all_of(loads::SourceNumber source) const {
-  const std::optional<FieldIndex> mark = drop_mark_of(feed_.schema);
-  if (!mark || !filling_sources_.contains(source)) return;
-  const std::vector<std::string> live = feed_.records.keys();
-  std::vector<std::string_view> dropped;
-  std::ranges::copy_if(live, std::back_inserter(dropped), [&](std::string_view key) {
-    return feed_.membership(key, source).value_or(loads::Membership()).dropped.has_value();
-  });
-  feed_.records.read(dropped, {*mark}, [&](std::size_t index, const std::optional<Row>& values) {
-    if (values) check(dropped[index], values->front());
-  });
+void check_proven_mark(std::string_view key, const FeedView& feed, const Checks& overruled) {
+  if (!unproven_drop(key, feed)) return;
+  object_unless(
+      overruled, Check::kOldMarks, Objection::kForeignMark,
+      fmt::format(
+          "{} has a date in '{}' from release 0.5.0, which may be a roll's mark or your own value, and "
+          "would be lost. If such dates are your own, rebuild the feed with another name for that field. "
+          "If they are all marks, load a file of any source and, just once",
+          in_quotes(key), kDropMarkName));
+}
+
+void plan_acceptance_of_marks(std::span<const std::string_view> relisted, const FeedView& feed,
+                              LoadPlan& plan) {
+  for (const std::string& key : feed.records.keys()) {
+    const std::optional<loads::Membership> drop = unproven_drop(key, feed);
+    if (drop && feed.may_roll(key) && !std::ranges::binary_search(relisted, std::string_view(key)))
+      plan.claims.push_back({SourceClaim::Kind::kDrop, feed.state.sources[drop->source].name, key});
+  }
 }
 
 }  // namespace kestrel::loader

@@ -2,26 +2,21 @@
 // field of its own, whose values no load may replace.
 #pragma once
 
-#include <set>
-
 #include "tools/loader/feed_view.h"
+#include "tools/loader/load_plan.h"
 
 namespace kestrel::loader {
 
-class OwnMarks {
- public:
-  /// The view must outlive it.
-  explicit OwnMarks(const FeedView& feed);
+/// Throws LoadRefused unless the key's value in the mark's field is none, or one that the ledger has as a
+/// drop.
+void check_is_mark(std::string_view key, const Value& value, const FeedView& feed);
 
-  /// Throws LoadRefused if the key's value in the mark's field may be no mark.
-  void check(std::string_view key, const Value& value) const;
-  /// The same for every key that the source may seem to have dropped, since its first file had a date there.
-  void check_all_of(loads::SourceNumber source) const;
+/// Before a marked key loses its mark or its record. Release 0.5.0 entered a first file's own dates as drops,
+/// so this throws LoadRefused for any drop of that release.
+void check_proven_mark(std::string_view key, const FeedView& feed, const Checks& overruled);
 
- private:
-  const FeedView& feed_;
-  /// Those whose files fill that field and are no exports. Release 0.5.0 entered such dates as drops.
-  std::set<loads::SourceNumber> filling_sources_;
-};
+/// Has the ledger take every such drop for a mark from now on, but those of the sorted keys `relisted`.
+void plan_acceptance_of_marks(std::span<const std::string_view> relisted, const FeedView& feed,
+                              LoadPlan& plan);
 
 }  // namespace kestrel::loader

@@ -8,9 +8,9 @@
 #include "base/record/drop_mark.h"
 #include "base/record/text.h"
 #include "tools/importer/exports.h"
-#include "tools/loader/absences.h"
 #include "tools/loader/common_factors.h"
 #include "tools/loader/last_row.h"
+#include "tools/loader/live_fields.h"
 #include "tools/loader/magnitudes.h"
 #include "tools/loader/new_keys.h"
 #include "tools/loader/old_series.h"
@@ -47,41 +47,39 @@ FieldIndex mark_field(const FeedView& feed) {
 /// Compares a file's records with the feed's.
 class WritePlanner {
  public:
-  WritePlanner(const SourcedFile& file, const FeedView& feed, LoadPlan& plan)
-      : file_(file), feed_(feed), plan_(plan) {}
+  WritePlanner(const SourcedFile& file, const Checks& overruled, const FeedView& feed, LoadPlan& plan)
+      : file_(file), overruled_(overruled), feed_(feed), plan_(plan) {}
 
-  void run(std::span<const std::string_view> keys, const LoadRules& rules) {
-    first_keys_ = first_keys_under_prefixes(keys, feed_);
-    const OwnMarks marks(feed_);
+  void run(std::span<const std::string_view> keys, bool is_roll) {
+    for (const FieldIndex field : file_.content.fields)
+      plan_.summary.fields.push_back({feed_.schema.fields[field].name});
     std::vector<FieldIndex> fields = file_.content.fields;
     if (file_.lists()) fields.push_back(mark_field(feed_));
     feed_.records.read(keys, fields, [&](std::size_t index, const std::optional<Row>& live) {
-      if (live && file_.lists() && feed_.may_roll(keys[index])) marks.check(keys[index], live->back());
+      if (live && file_.lists() && feed_.may_roll(keys[index]))
+        check_is_mark(keys[index], live->back(), feed_);
       compare(index, live);
     });
-    if (rules.trusted) return;
+
     // A few rows under a header are no sample of their source.
-    const bool is_part = file_.lists() && !rules.replace && file_.source.has_header;
-    steadiness_.check(is_part ? feed_.counts()[file_.number.value()].listed : 0);
-    magnitudes_.check();
-    twins_.check();
-    factors_.check();
-    check_no_remarks(file_.content, new_keys_);
-    last_row_.check();
+    const bool is_part = file_.lists() && !is_roll && file_.source.has_header;
+    steadiness_.check(is_part ? feed_.counts()[file_.number.value()].listed : 0, overruled_);
+    magnitudes_.check(overruled_);
+    twins_.check(overruled_);
+    factors_.check(overruled_);
+    check_no_remarks(file_.content, new_keys_, overruled_);
+    last_row_.check(overruled_);
     for (const std::size_t index : new_keys_)
-      check_not_respelled(keys[index], keys, file_.number.value(), feed_);
+      check_not_respelled(keys[index], keys, file_.number.value(), feed_, overruled_);
   }
 
  private:
   [[nodiscard]] bool is_export() const { return plan_.listing == ClaimKind::kImport; }
 
-  /// A limited publisher may be loading just its own keys through a source that it shares. So its loads show
-  /// only which prefixes of others the source uses.
-  [[nodiscard]] bool needs_share(std::string_view key, bool lists) const {
-    return (feed_.may_roll("") && !lists) || std::ranges::binary_search(first_keys_, key);
-  }
-  [[nodiscard]] bool needs_listing(const loads::Membership& member) const {
-    return member.is_rebuilt && !feed_.may_roll("");
+  /// A marked key that nobody has written since before today has no live values.
+  [[nodiscard]] bool is_dormant(const Listers& listers) const {
+    const std::optional<loads::Membership> drop = loads::Membership::drop_in(listers);
+    return drop && drop->dropped < feed_.state.today;
   }
 
   void compare(std::size_t index, const std::optional<Row>& live) {
@@ -94,16 +92,19 @@ class WritePlanner {
     if (!live) new_keys_.push_back(index);
     last_row_.add(index, live);
     if (live) twins_.add(index, *live);
-    const std::uint32_t air_bytes = air_bytes_of(index, live);
     const bool may_list = is_listed && feed_.may_roll(key);
+    const Listers listers = may_list && live ? feed_.listers_of(key) : Listers();
     const std::optional<loads::Membership> member =
         may_list ? feed_.membership(key, file_.number.value()) : std::nullopt;
-    const bool unmarks = may_list && live && member && member->dropped;
+    const bool unmarks = live && member && member->dropped;
     // An export has everybody's keys.
-    const bool lists =
-        may_list && (!live || (!is_export() && (!member || needs_listing(*member))) || unmarks);
-    if (may_list && !is_export() && !(member && member->is_loaded) && needs_share(key, lists))
+    const bool lists = may_list && (!live || (!is_export() && !member) || unmarks);
+    if (lists && live && has_value(live->back())) check_proven_mark(key, feed_, overruled_);
+    if (!lists && !is_export() && member && (member->is_rebuilt || member->is_spared))
       plan_.shared.push_back(index);
+    const loads::FieldSet left =
+        live && !is_dormant(listers) ? fields_left(index, *live, lists && !unmarks) : loads::FieldSet();
+    const std::uint32_t air_bytes = air_bytes_of(index, live, left);
     if (air_bytes == 0 && !lists) {
       ++summary.unchanged;
       return;
@@ -114,11 +115,27 @@ class WritePlanner {
       (air_bytes > 0 ? summary.changed : summary.joined).add(key);
     }
     // A key that only joins the source is written too, since its other sources may delete it meanwhile.
-    plan_.writes.push_back({index, std::max(air_bytes + kAirBytesForAnId, kLeastAirBytes), lists});
+    plan_.writes.push_back({index, std::max(air_bytes + kAirBytesForAnId, kLeastAirBytes), lists, left});
   }
 
-  /// Zero if the feed has the record as the file does.
-  std::uint32_t air_bytes_of(std::size_t index, const std::optional<Row>& live) {
+  /// A key that joins the source takes the values that it lacks.
+  loads::FieldSet fields_left(std::size_t index, const Row& live, bool joins) {
+    const Row row = file_.content.records.row(index);
+    loads::FieldSet left;
+    for (std::size_t at = 0; at < file_.content.fields.size(); ++at) {
+      const FieldIndex field = file_.content.fields[at];
+      if (joins && !has_value(live[at])) continue;
+      const std::string* why =
+          live_fields_.why_left(file_.content.records.key(index), field, live[at] != row[field]);
+      left[field] = why != nullptr;
+      LoadSummary::FieldChanges& counts = plan_.summary.fields[at];
+      if (why != nullptr && live[at] != row[field] && counts.left++ == 0) counts.why_left = *why;
+    }
+    return left;
+  }
+
+  /// Zero if the feed has the record as the file is to leave it.
+  std::uint32_t air_bytes_of(std::size_t index, const std::optional<Row>& live, const loads::FieldSet& left) {
     const Row row = file_.content.records.row(index);
     const Value none;
     std::uint32_t air_bytes = live ? 0 : air_bytes_for(none, row[kKeyField]);
@@ -128,16 +145,19 @@ class WritePlanner {
       magnitudes_.add(index, field, before, row[field]);
       factors_.add(index, field, before, row[field]);
       steadiness_.add(index, field, before, row[field]);
-      if (before != row[field]) air_bytes += air_bytes_for(before, row[field]);
+      if (before == row[field] || left[field]) continue;
+      air_bytes += air_bytes_for(before, row[field]);
+      if (live) ++plan_.summary.fields[at].changed;
     }
     return air_bytes;
   }
 
   const SourcedFile& file_;
+  const Checks& overruled_;
   const FeedView& feed_;
   LoadPlan& plan_;
   std::vector<std::size_t> new_keys_;  ///< By their places in the file.
-  std::vector<std::string_view> first_keys_;
+  LiveFields live_fields_{file_, feed_, overruled_};
   Magnitudes magnitudes_{feed_.schema, file_.content};
   CommonFactors factors_{feed_.schema, file_.content};
   LastRow last_row_{feed_.schema, file_.content};
@@ -162,56 +182,41 @@ void plan_claim(ClaimKind kind, const std::string& source, std::string_view key,
   (kind == ClaimKind::kDelete ? plan.summary.deleted : plan.summary.marked).add(key);
 }
 
-/// A key may be wrongly absent for any length of time. So unless its source declares a grace, it goes only if
-/// a later file could bring all its values back.
-void plan_end_of_grace(loads::SourceNumber number, std::span<const std::string_view> keys,
-                       const FeedView& feed, LoadPlan& plan) {
-  const importer::Source source = feed.source(number);
-  std::vector<FieldIndex> others;
-  for (std::size_t field = kKeyField + 1; !source.grace_days && field < feed.schema.fields.size(); ++field) {
-    const std::string& name = feed.schema.fields[field].name;
-    if (name != kDropMarkName &&
-        std::ranges::count(source.columns, name, &importer::SourceColumn::field) == 0)
-      others.push_back(static_cast<FieldIndex>(field));
-  }
-  feed.records.read(keys, others, [&](std::size_t index, const std::optional<Row>& values) {
-    if (!values) return;
-    if (std::ranges::any_of(*values, [](const Value& value) { return has_value(value); }))
-      return plan.summary.overdue.add(keys[index]);
-    plan_claim(ClaimKind::kDelete, source.name, keys[index], feed, plan);
-    plan.claims.back().leaves = feed.membership(keys[index], number).value().id();
-  });
-}
-
-/// For keys that a source has, and no longer lists.
+/// For keys that a source has, and no longer lists. Only a declared expiry deletes one, since a key may be
+/// wrongly absent for any length of time.
 void plan_drops(loads::SourceNumber number, std::span<const std::string_view> keys, const FeedView& feed,
-                const Absences& absences, LoadPlan& plan) {
+                const Checks& overruled, LoadPlan& plan) {
   const importer::Source source = feed.source(number);
   const std::optional<FieldIndex> expiry = importer::expiry_field(source, feed.schema);
   std::vector<FieldIndex> fields{mark_field(feed)};
   if (expiry) fields.push_back(*expiry);
-  // Only a line below its table shows that a file was not cut between rows. A retirement has no file.
-  const std::uint32_t least_days = source.below.empty() && plan.source == source.name ? 1 : 0;
-  const std::chrono::days grace(std::max(source.grace_days.value_or(importer::kUsualGraceDays), least_days));
-  const OwnMarks marks(feed);
-  std::vector<std::string_view> ended;
   feed.records.read(keys, fields, [&](std::size_t index, const std::optional<Row>& values) {
     if (!values) return;
     const std::string_view key = keys[index];
-    marks.check(key, values->front());
+    check_is_mark(key, values->front(), feed);
     const std::optional<loads::Membership> member = feed.membership(key, number);
-    if (member && member->is_spared && member->dropped) return;
-    // The grace counts only while the record shows its mark.
-    const std::optional<loads::Day> dropped =
-        member && has_value(values->front()) ? member->dropped : std::nullopt;
-    if (!member || (!dropped && absences.of(key) != Absence::kDelisted))
-      return plan_claim(ClaimKind::kDoubt, source.name, key, feed, plan);
-    if (grace.count() == 0 || (expiry && has_expired(values->back(), feed.state.today)))
-      return plan_claim(ClaimKind::kDelete, source.name, key, feed, plan);
-    if (!dropped) return plan_claim(ClaimKind::kDrop, source.name, key, feed, plan);
-    if (feed.state.today - *dropped >= grace) ended.push_back(key);
+    const bool is_marked = member && member->dropped && has_value(values->front());
+    if (!member || member->is_spared || member->is_rebuilt) {
+      if (!is_marked) plan_claim(ClaimKind::kDoubt, source.name, key, feed, plan);
+    } else if (expiry && has_expired(values->back(), feed.state.today)) {
+      check_proven_mark(key, feed, overruled);
+      plan_claim(ClaimKind::kDelete, source.name, key, feed, plan);
+    } else if (!is_marked) {
+      plan_claim(ClaimKind::kDrop, source.name, key, feed, plan);
+    }
   });
-  plan_end_of_grace(number, ended, feed, plan);
+}
+
+/// A source that calls a key foreign gives it up only at its next roll, and must not keep it listed until
+/// then.
+void plan_drops_by_disowners(std::span<const std::string_view> keys, const FeedView& feed, LoadPlan& plan) {
+  for (const loads::SourceNumber number : feed.state.sources.numbers()) {
+    const std::optional<importer::Source> source = feed.readable_source(number);
+    for (const std::string_view key : keys) {
+      if (source && source->is_foreign(key) && feed.membership(key, number))
+        plan.claims.push_back({ClaimKind::kDrop, source->name, std::string(key)});
+    }
+  }
 }
 
 /// Any key of an export may be the source's.
@@ -229,6 +234,22 @@ std::vector<std::string_view> keys_of(loads::SourceNumber source, const std::vec
   return keys;
 }
 
+/// The source gives up those of its keys that it declares to be others', and they keep their place in the
+/// feed.
+void plan_releases(loads::SourceNumber number, std::vector<std::string_view>& keys, const FeedView& feed,
+                   LoadPlan& plan) {
+  const importer::Source source = feed.source(number);
+  plan.leaves_foreign_keys = !source.foreign_prefixes.empty();
+  std::erase_if(keys, [&](std::string_view key) {
+    if (!source.is_foreign(key)) return false;
+    if (const auto member = feed.membership(key, number); member && !member->dropped) {
+      plan.claims.push_back({ClaimKind::kRelease, source.name, std::string(key)});
+      plan.summary.kept.add(key);
+    }
+    return true;
+  });
+}
+
 /// Those that the source has dropped, and whose records still show it.
 std::vector<std::string_view> marked_keys_of(loads::SourceNumber source, const std::vector<std::string>& live,
                                              const FeedView& feed) {
@@ -243,26 +264,20 @@ std::vector<std::string_view> marked_keys_of(loads::SourceNumber source, const s
 }
 
 void plan_roll(const SourcedFile& file, std::span<const std::string_view> in_file, const FeedView& feed,
-               LoadPlan& plan) {
+               const Checks& overruled, LoadPlan& plan) {
   const loads::SourceNumber number = file.number.value();
   const std::vector<std::string> live = feed.records.keys();
-  const std::vector<std::string_view> own = keys_of(number, live, feed);
-  const Absences absences(number, in_file, own, feed);
-  std::vector<std::string_view> absent;
-  for (const std::string_view key : own) {
-    const Listers listers = feed.listers_of(key);
-    const std::size_t unmarked = loads::Membership::drop_in(listers) ? 0 : 1;
-    plan.source_keys += unmarked;
-    if (std::ranges::binary_search(in_file, key) || std::ranges::binary_search(file.content.deletes, key))
-      continue;
-    if (unmarked > 0 && listers.size() == 1 && absences.of(key) == Absence::kForeign) {
-      --plan.source_keys;
-      plan.summary.kept.add(key);
-      plan.leaves_foreign_keys = true;
-      if (const auto member = feed.membership(key, number); member && !member->is_spared)
-        plan.claims.push_back({ClaimKind::kRelease, file.source.name, std::string(key)});
-      continue;
-    }
+  const auto is_unmarked = [&](std::string_view key) {
+    return !loads::Membership::drop_in(feed.listers_of(key));
+  };
+  std::vector<std::string_view> absent = keys_of(number, live, feed);
+  plan.source_keys = std::ranges::count_if(
+      absent, [&](std::string_view key) { return is_unmarked(key) && !file.source.is_foreign(key); });
+  std::erase_if(absent, [&](std::string_view key) {
+    return std::ranges::binary_search(in_file, key) || std::ranges::binary_search(file.content.deletes, key);
+  });
+  plan_releases(number, absent, feed, plan);
+  for (const std::string_view key : absent) {
     if (file.content.left_out.contains(key)) {
       throw LoadRefused(
           Objection::kKeyBetween,
@@ -271,20 +286,11 @@ void plan_roll(const SourcedFile& file, std::span<const std::string_view> in_fil
               "record. Take that line out of the source's `above`, `between` or `below`, or delete the key",
               in_quotes(key)));
     }
-    absent.push_back(key);
-    plan.dropped_keys += unmarked;
+    plan.dropped_keys += is_unmarked(key) ? 1 : 0;
     plan.drops_exported = plan.drops_exported || feed.is_exported(key);
   }
-  plan_drops(number, absent, feed, absences, plan);
-  // A retired source has no rolls of its own to end its keys' grace. Those that it left unmarked were
-  // beyond the rights of whoever retired it.
-  const std::vector<FeedView::Counts> counts = feed.counts();
-  for (const loads::SourceNumber other : feed.state.sources.numbers()) {
-    if (!feed.state.sources[other].is_retired || counts[other].marked == 0) continue;
-    std::vector<std::string_view> left = marked_keys_of(other, live, feed);
-    std::erase_if(left, [&](std::string_view key) { return std::ranges::binary_search(in_file, key); });
-    plan_drops(other, left, feed, absences, plan);
-  }
+  plan_drops_by_disowners(absent, feed, plan);
+  plan_drops(number, absent, feed, overruled, plan);
 }
 
 void plan_named_deletes(const SourcedFile& file, const FeedView& feed, LoadPlan& plan) {
@@ -292,7 +298,8 @@ void plan_named_deletes(const SourcedFile& file, const FeedView& feed, LoadPlan&
   feed.records.read(keys, {}, [&](std::size_t index, const std::optional<Row>& values) {
     if (!values) return;
     const std::optional<loads::Membership> member = feed.membership(keys[index], file.number.value());
-    if (!may_drop(file.number.value(), keys[index], feed) || (member && member->is_spared))
+    if (!may_drop(file.number.value(), keys[index], feed) || (member && member->is_spared) ||
+        file.source.is_foreign(keys[index]))
       return plan.summary.kept.add(keys[index]);
     const bool is_doubtful = feed.is_exported(keys[index]) || (member && member->is_rebuilt);
     plan_claim(is_doubtful ? ClaimKind::kDoubt : ClaimKind::kDelete, file.source.name, keys[index], feed,
@@ -306,6 +313,16 @@ void require_same_meaning(const Schema& read_under, const Schema& present) {
       std::ranges::mismatch(read_under.fields, present.fields).in1 == read_under.fields.end();
   if (!is_extension || read_under.import != present.import)
     throw InputError("nothing was changed: the feed's schema has changed since the file was read. Try again");
+}
+
+/// No roll of this source would mark such a key once it was delisted.
+void require_no_foreign_key(const importer::Source& source, std::span<const std::string_view> keys) {
+  const auto key = std::ranges::find_if(keys, [&](std::string_view it) { return source.is_foreign(it); });
+  if (key == keys.end()) return;
+  throw LoadRefused(Objection::kWrongRole,
+                    fmt::format("the file has {}, which is under a foreign prefix of its source. Give those "
+                                "keys a source of their own, or take the prefix out",
+                                in_quotes(*key)));
 }
 
 void require_right_to_drop(const FeedView& feed) {
@@ -328,9 +345,10 @@ LoadPlan plan_load(const SourcedFile& file, const LoadRules& rules, const FeedVi
   keys.reserve(file.content.records.size());
   for (std::size_t index = 0; index < file.content.records.size(); ++index)
     keys.push_back(file.content.records.key(index));
+  if (rules.replace) require_no_foreign_key(file.source, keys);
   LoadPlan plan{.source = file.lists() ? file.source.name : ""};
   if (file.exported_mark || importer::is_source_of_export(file.source)) plan.listing = ClaimKind::kImport;
-  WritePlanner(file, feed, plan).run(keys, rules);
+  WritePlanner(file, rules.overruled, feed, plan).run(keys, rules.replace);
   plan.confirms_values = plan.writes.empty() && plan.summary.unchanged > 0;
   if (!file.number && plan.summary.unknown.count > 0) {
     throw LoadRefused(
@@ -341,7 +359,8 @@ LoadPlan plan_load(const SourcedFile& file, const LoadRules& rules, const FeedVi
                     plan.summary.unknown.count, plan.summary.unknown.sample()));
   }
   if (file.lists()) plan_named_deletes(file, feed, plan);
-  if (rules.replace) plan_roll(file, keys, feed, plan);
+  if (file.lists() && rules.overruled.contains(Check::kOldMarks)) plan_acceptance_of_marks(keys, feed, plan);
+  if (rules.replace) plan_roll(file, keys, feed, rules.overruled, plan);
   return plan;
 }
 
@@ -365,14 +384,16 @@ LoadPlan plan_retirement(loads::SourceNumber source, const FeedView& feed) {
   const std::vector<std::string> live = feed.records.keys();
   std::vector<std::string_view> own = keys_of(source, live, feed);
   std::erase_if(own, [&](std::string_view key) { return feed.is_exported(key); });
-  plan_drops(source, own, feed, Absences(source, {}, own, feed), plan);
+  plan_releases(source, own, feed, plan);
+  plan_drops_by_disowners(own, feed, plan);
+  plan_drops(source, own, feed, {}, plan);
   return plan;
 }
 
 LoadPlan plan_purge(loads::SourceNumber source, const std::optional<std::vector<std::string>>& keys,
                     const FeedView& feed) {
   require_right_to_drop(feed);
-  if (!keys) OwnMarks(feed).check_all_of(source);
+  const std::optional<importer::Source> declared = feed.readable_source(source);
   const std::string& name = feed.state.sources[source].name;
   const std::vector<std::string> live = feed.records.keys();
   std::vector<std::string> wanted = keys.value_or(live);
@@ -383,9 +404,11 @@ LoadPlan plan_purge(loads::SourceNumber source, const std::optional<std::vector<
   const std::vector<std::string_view> marked = marked_keys_of(source, wanted, feed);
   for (const std::string& key : wanted) {
     const bool is_marked = std::ranges::binary_search(marked, std::string_view(key));
-    if (is_marked && !keys && feed.membership(key, source).value().is_spared) {
+    if (is_marked && !keys &&
+        (feed.membership(key, source).value().is_spared || (declared && declared->is_foreign(key)))) {
       plan.summary.kept.add(key);
     } else if (is_marked) {
+      if (!keys) check_proven_mark(key, feed, {});
       plan_claim(ClaimKind::kDelete, name, key, feed, plan);
     } else if (keys) {
       (std::ranges::binary_search(live, key) ? others : plan.summary.unknown).add(key);

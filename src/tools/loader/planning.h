@@ -9,7 +9,7 @@ namespace kestrel::loader {
 struct LoadRules {
   bool replace = false;  ///< The file is whole, so its source drops the keys that it lacks.
   double max_delete_percent = 20;
-  bool trusted = false;  ///< Its values are not held against the feed's.
+  Checks overruled;
 };
 
 /// A file as its source reads it.
@@ -35,7 +35,7 @@ void guard_drops(const LoadPlan& plan, const LoadRules& rules);
 
 /// The source drops all of its keys.
 LoadPlan plan_retirement(loads::SourceNumber source, const FeedView& feed);
-/// Deletes the keys that the source has marked: those given, or else all that are not spared.
+/// Deletes the keys that the source has marked: those given, or else all that are surely its own.
 LoadPlan plan_purge(loads::SourceNumber source, const std::optional<std::vector<std::string>>& keys,
                     const FeedView& feed);
 

@@ -93,7 +93,7 @@ TEST(Steadiness, RefusesColumnsThatChangedPlaces) {
   EXPECT_EQ(objection_to([&] { feed.roll(swapped(10)); }), Objection::kUnsteady);
   EXPECT_EQ(objection_to([&] { feed.load(swapped(1)); }), Objection::kUnsteady);
   EXPECT_EQ(feed.get("K0", "lot"), "25");
-  feed.load(swapped(10), "", {.trusted = true});
+  feed.load(swapped(10), "", {.overruled = {Check::kSteady, Check::kSwapped}});
   EXPECT_EQ(feed.get("K0", "lot"), "5");
 }
 
@@ -138,7 +138,9 @@ TEST(Magnitudes, RefuseAColumnInAnotherUnitButNoMarketsMove) {
   for (const double factor : {0.001, 0.01, 10.0, 100.0})
     EXPECT_EQ(objection_to([&] { feed.roll(closes_times(factor)); }), Objection::kOtherUnit);
   EXPECT_EQ(feed.roll(closes_times(0.3, 1.5)).changed.count, 20);
-  EXPECT_EQ(feed.load(closes_times(30), "", {.trusted = true}).changed.count, 20);
+  EXPECT_EQ(objection_to([&] { feed.load(closes_times(30), "", {.overruled = {Check::kFactor}}); }),
+            Objection::kOtherUnit);
+  EXPECT_EQ(feed.load(closes_times(30), "", {.overruled = {Check::kUnit, Check::kFactor}}).changed.count, 20);
 }
 
 TEST(Magnitudes, NorACrashInWhichEveryPriceFallsAlike) {

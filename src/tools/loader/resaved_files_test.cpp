@@ -35,7 +35,7 @@ TEST_F(ResavedFiles, ARespelledKeyIsNoSecondRecord) {
   for (const char* key : {"700", "5.HK", "abc", "000700", "BRK-B", "BRK/B"})
     EXPECT_EQ(objection_to([&] { feed.load(closes_of(key)); }), Objection::kRespelledKey) << key;
   feed.load(closes_of("00700 700"));
-  feed.load(closes_of("abc"), "", {.trusted = true});
+  feed.load(closes_of("abc"), "", {.overruled = {Check::kRespelled}});
   EXPECT_EQ(feed.listing(), "0005.HK 00700 700 ABC BRK.B abc");
 }
 
@@ -140,7 +140,7 @@ TEST(ResavedTexts, ReplaceNoneOfTheFeeds) {
 TEST_F(ResavedFiles, ARemarkIsNoNewRecord) {
   for (const std::string remark : {"TOTAL", "END-OF-FILE", "Count:", "N/A", "---"})
     EXPECT_EQ(objection_to([&] { feed.load(closes_of("A " + remark)); }), Objection::kRemark) << remark;
-  feed.load(closes_of("TOTAL"), "", {.trusted = true});
+  feed.load(closes_of("TOTAL"), "", {.overruled = {Check::kRemark}});
   EXPECT_EQ(feed.load(closes_of("TOTAL ENDP", 2)).changed.count, 1);
 }
 

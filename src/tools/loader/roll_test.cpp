@@ -3,7 +3,6 @@
 
 #include <random>
 
-#include "expected_failure.h"
 #include "tools/loader/test_feed.h"
 
 namespace kestrel::loader {
@@ -42,47 +41,27 @@ TEST_F(Roll, SendsNothingForAFileThatTheFeedMatches) {
   EXPECT_EQ(feed.prepare(closes_of("A B"), "", {.replace = true}).plan.size(), 0);
 }
 
-TEST_F(Roll, DeletesAKeyOnlyWhenItsGraceEnds) {
+TEST_F(Roll, DeletesNoKeyHoweverLongItIsAbsent) {
   roll("A B");
-  feed.pass_days(29);
+  feed.pass_days(4000);
   feed.restart();
-  roll("A B");
-  EXPECT_EQ(feed.get("C", "dropped_on"), "20250225");
-  feed.pass_days(1);
-  feed.load(closes_of("A B"));
-  EXPECT_EQ(feed.listing(), "A B C*");
-  EXPECT_EQ(roll("A B").deleted.count, 1);
-  EXPECT_EQ(feed.listing(), "A B");
-}
-
-TEST_F(Roll, SparesAnAbsentKeyThatAStreamWritesEveryDay) {
-  feed.declare(closes_source("main", "grace_days = 30"));
-  for (int day = 0; day < 30; ++day) {
-    roll("A B");
-    feed.pass_days(1);
-    feed.commit({{"HSET", "C", "bid", std::to_string(day)}});
-  }
-  ASSERT_EQ(feed.get("C", "bid"), "29");
-  roll("A B");
-  EXPECT_EQ(feed.get("C", "dropped_on"), "20250225");
-  feed.restart();
-  feed.pass_days(29);
-  // A write counts even if it changes nothing, and a read does not.
-  feed.commit_spelled({request_of({"HSET", "C", "bid", "29"}), request_of({"HSET", "A", "bid", "1"})});
-  feed.pass_days(29);
-  feed.commit({{"HGET", "C", "bid"}, {"HSET", "A", "bid", "2"}});
   EXPECT_EQ(roll("A B").deleted.count, 0);
-  feed.pass_days(1);
-  EXPECT_EQ(roll("A B").deleted.count, 1);
+  EXPECT_EQ(feed.get("C", "dropped_on"), "20250225");
+  EXPECT_EQ(feed.get("C", "close"), "1");
 }
 
-TEST_F(Roll, SparesOneThatIsWrittenAfterItsComparison) {
-  roll("A");
-  feed.pass_days(30);
-  const auto late = feed.prepare(closes_of("A"), "main", {true, 100});
+TEST_F(Roll, AWrongAbsenceLosesNoOthersValueUnderTheGraceOfAnEarlierRelease) {
   tick("C");
-  feed.send(late.plan, late.file.content);
-  EXPECT_EQ(feed.listing(), "A C*");
+  for (const std::string grace : {"grace_days = 30", "grace_days = 0"}) {
+    const std::string stored = closes_source("main", grace + "\nbelow = ['End']");
+    feed.commit({{"KESTREL.LOAD", "SOURCE", "main", stored}});
+    feed.roll(closes_of("A B") + "End\n");
+    feed.pass_days(30);
+    feed.roll(closes_of("A B") + "End\n");
+    EXPECT_EQ(feed.listing(), "A B C*");
+    feed.roll(closes_of("A B C") + "End\n");
+    EXPECT_EQ(feed.get("C", "bid"), "7");
+  }
 }
 
 TEST_F(Roll, ALateShareUndoesNoDropAndTakesNoKey) {
@@ -94,66 +73,34 @@ TEST_F(Roll, ALateShareUndoesNoDropAndTakesNoKey) {
   EXPECT_EQ(feed.listing(), "A B C* X");
 }
 
-TEST_F(Roll, BeginsTheGraceAgainAfterAKeyHasComeBack) {
-  roll("A B");
-  feed.pass_days(40);
-  feed.load(closes_of("C"));
-  EXPECT_EQ(feed.listing(), "A B C");
-  roll("A B");
-  roll("A B");
-  EXPECT_EQ(feed.listing(), "A B C*");
-}
+/// Release 0.5.0 entered the dates of a first file's own column as drops, like those of its rolls.
+struct OldMarks : Roll {
+  OldMarks() {
+    feed.commit({{"HSET", "B", "dropped_on", "20200101"}, {"HSET", "C", "dropped_on", "20200101"}});
+    feed.give_to_series({loads::Membership{0, day_of_mark(20200101)}.id()}, {"B", "C"});
+  }
+};
 
-TEST_F(Roll, WithNoGraceDeletesAtOnceIfTheFileShowsItsEnd) {
-  feed.declare(closes_source("main", "grace_days = 0\nbelow = ['End']"));
-  feed.roll(closes_of("A B") + "End\n");
-  EXPECT_EQ(feed.listing(), "A B");
-}
-
-TEST_F(Roll, WithNoGraceOnlyMarksWhatMayHaveBeenCutOff) {
-  feed.declare(closes_source("main", "grace_days = 0"));
-  tick("B");
-  roll("A");
-  roll("A");
-  EXPECT_EQ(feed.listing(), "A B* C*");
-  feed.pass_days(1);
-  roll("A B");
-  EXPECT_EQ(feed.listing(), "A B");
-  EXPECT_EQ(feed.get("B", "bid"), "7");
-}
-
-TEST_F(Roll, ByDefaultDeletesOnlyWhatALaterFileCouldBringBack) {
-  tick("C");
-  roll("A");
-  feed.pass_days(365);
-  EXPECT_EQ(roll("A").overdue.count, 1);
-  EXPECT_EQ(feed.listing(), "A C*");
-  roll("A B C");
-  EXPECT_EQ(feed.get("C", "bid"), "7");
-}
-
-TEST_F(Roll, ReplacesNoDateThatAnEarlierReleaseReadFromTheSourcesOwnColumn) {
-  feed.declare(R"(name = "main"
-      key = { columns = ["Symbol"] }
-      columns = [{ header = "Symbol" }, { header = "dropped_on", field = "dropped_on" }])");
+TEST_F(OldMarks, AreNeitherClearedNorDeletedUnasked) {
   feed.declare(closes_source("other"));
-  feed.commit({{"HSET", "C", "dropped_on", "20200101"}});
-  feed.give_to_series({loads::Membership{0, day_of_mark(20200101)}.id()}, {"C"});
-  for (const std::string rows : {"A,\nB,\n", "A,\nB,\nC,\n"})
-    EXPECT_EQ(objection_to([&] { feed.roll("Symbol,dropped_on\n" + rows); }), Objection::kForeignMark);
+  EXPECT_EQ(objection_to([&] { roll("A B C"); }), Objection::kForeignMark);
   EXPECT_EQ(objection_to([&] { roll("C", "other"); }), Objection::kForeignMark);
   EXPECT_EQ(objection_to([&] { purge(); }), Objection::kForeignMark);
-  EXPECT_EQ(objection_to([&] { feed.declare(closes_source("main")); }), Objection::kForeignMark);
+  roll("A");
+  feed.send(plan_retirement(0, feed.view()));
+  EXPECT_EQ(objection_to([&] { purge(); }), Objection::kForeignMark);
   EXPECT_EQ(feed.get("C", "dropped_on"), "20200101");
   purge({{"C"}});
-  feed.declare(closes_source("main"));
+  EXPECT_EQ(feed.listing(), "A* B*");
 }
 
-TEST_F(Roll, NorOneWhoseSourceHasLostThatColumn) {
-  feed.commit({{"HSET", "C", "dropped_on", "20200101"}});
-  feed.give_to_series({loads::Membership{0, day_of_mark(20200101)}.id()}, {"C"});
-  const auto objection = objection_to([&] { roll("A B C"); });
-  expect_failure("is cleared", [&] { EXPECT_TRUE(objection) << "the date is cleared"; });
+TEST_F(OldMarks, AreAllAcceptedAtOnce) {
+  feed.load(closes_of("A B"), "main", {.overruled = {Check::kOldMarks}});
+  EXPECT_EQ(feed.listing(), "A B C*");
+  EXPECT_EQ(feed.get("C", "dropped_on"), "20200101");
+  feed.restart();
+  roll("A B C");
+  EXPECT_EQ(feed.listing(), "A B C");
 }
 
 TEST_F(Roll, DeletesAnAbsentKeyThatHasExpiredAndNoOther) {
@@ -226,26 +173,25 @@ TEST_F(Roll, MarksAKeyThatTwoSourcesDropAtOnce) {
 TEST_F(Roll, AMarkedKeyThatMovesIsTheNewSourcesAlone) {
   feed.declare(closes_source("other"));
   roll("A B");
-  feed.pass_days(30);
-  const auto late = feed.prepare(closes_of("A B"), "main", {true, 100});
+  const LoadPlan late = plan_purge(0, std::nullopt, feed.view());
   roll("C", "other");
-  feed.send(late.plan, late.file.content);
+  feed.send(late);
   EXPECT_EQ(feed.listing(), "A B C");
   roll("", "other");
   EXPECT_EQ(feed.listing(), "A B C*");
 }
 
 TEST_F(Roll, ListsAKeyThatAnotherSourceDeletesMeanwhile) {
-  feed.declare(closes_source("main", "grace_days = 0\nbelow = ['End']"));
   feed.declare(closes_source("other"));
   const auto joining = feed.prepare(closes_of("C"), "other", {true, 100});
-  ASSERT_EQ(feed.roll(closes_of("A B") + "End\n", "main").deleted.count, 1);
+  roll("A B");
+  purge();
+  ASSERT_FALSE(feed.has("C"));
   feed.send(joining.plan, joining.file.content);
   EXPECT_EQ(feed.listing(), "A B C");
 }
 
 TEST_F(Roll, ATickNeitherClearsAMarkNorRevivesARetiredKeyWithoutOne) {
-  feed.declare(closes_source("main", "grace_days = 30"));
   roll("A B");
   tick("C");
   EXPECT_EQ(feed.listing(), "A B C*");
@@ -256,8 +202,7 @@ TEST_F(Roll, ATickNeitherClearsAMarkNorRevivesARetiredKeyWithoutOne) {
   feed.commit_spelled({request_of({"HSET", "C", "bid", "8"}), request_of({"HSET", "NEW", "bid", "8"})});
   EXPECT_EQ(feed.listing(), "A B C* NEW");
   EXPECT_EQ(feed.get("C", "bid"), "8");
-  feed.pass_days(30);
-  roll("A B");
+  purge();
   EXPECT_EQ(feed.listing(), "A B NEW");
   tick("C");
   EXPECT_EQ(feed.listing(), "A B C* NEW");
@@ -278,10 +223,11 @@ TEST(RetiredKeys, ComeBackMarkedHoweverManyFollowThem) {
   ASSERT_TRUE(state.retired.listers_of(loads::key_hash("GONE")).empty());
 
   TestFeed feed(with_drop_mark(TestFeed::old_schema()), state);
-  feed.declare(closes_source("main", "grace_days = 0"));
+  feed.declare(closes_source("main"));
   feed.restart();
   feed.commit({{"HSET", "GONE", "bid", "1"}, {"HSET", "NEW", "bid", "1"}});
   feed.roll(closes_of("A"));
+  feed.send(plan_purge(0, std::nullopt, feed.view()));
   EXPECT_EQ(feed.listing(), "A GONE* NEW");
   feed.roll(closes_of("A GONE"));
   EXPECT_EQ(feed.listing(), "A GONE NEW");
@@ -321,17 +267,17 @@ TEST_F(Roll, ASourceIsItsPublishersUnderAnyNameAndNotANamesakes) {
 
 TEST_F(Roll, ARetirementDropsNothingBeyondItsPublishersRightsThroughAnothersRoll) {
   feed.account.key_prefixes = {"EQ:", "FX:"};
-  feed.declare(closes_source("daily", "grace_days = 0"));
+  feed.declare(closes_source("daily"));
   roll("EQ:A FX:A", "daily");
   feed.account.key_prefixes = {"FX:"};
   feed.send(plan_retirement(1, feed.view()));
   feed.account = {};
   roll("A B C");
-  EXPECT_EQ(feed.listing(), "A B C EQ:A");
+  EXPECT_EQ(feed.listing(), "A B C EQ:A FX:A*");
 }
 
 TEST_F(Roll, ReplacesNoValueThatAPublisherKeepsInTheMarksField) {
-  const LoadRules trusted{.replace = true, .max_delete_percent = 100, .trusted = true};
+  const LoadRules trusted{.replace = true, .max_delete_percent = 100, .overruled = {Check::kOldMarks}};
   for (const char* value : {"7", "20200101", "20250225", "20250226"}) {
     feed.commit({{"HSET", "C", "dropped_on", value}});
     for (const char* keys : {"A B C", "A B"}) {
@@ -393,7 +339,7 @@ TEST_F(Roll, IsRefusedIfItsSourceTakesALiveKeyForATitle) {
 }
 
 TEST_F(Roll, IsRefusedIfItsSourceTakesALiveRecordForAFooter) {
-  feed.load(closes_of("TOTAL"), "main", {.trusted = true});
+  feed.load(closes_of("TOTAL"), "main", {.overruled = {Check::kRemark}});
   feed.declare(closes_source("main", "below = ['TOTAL, <number>']"));
   EXPECT_EQ(objection_to([&] { roll("A B C TOTAL"); }), Objection::kKeyBetween);
 }
@@ -443,7 +389,7 @@ TEST_F(Roll, ASourceKeepsItsKeysThroughANewNameAndNewColumns) {
   EXPECT_EQ(feed.listing(), "A B C*");
 }
 
-TEST_F(Roll, ARetiredSourceDropsItsKeysAndAnyRollEndsTheirGrace) {
+TEST_F(Roll, ARetiredSourceMarksItsKeysUntilTheyArePurged) {
   feed.declare(closes_source("other"));
   roll("A", "other");
   feed.send(plan_retirement(0, feed.view()));
@@ -451,6 +397,8 @@ TEST_F(Roll, ARetiredSourceDropsItsKeysAndAnyRollEndsTheirGrace) {
   EXPECT_EQ(objection_to([&] { roll("A B C"); }), Objection::kWrongRole);
   feed.pass_days(30);
   roll("A B", "");
+  EXPECT_EQ(feed.listing(), "A B C*");
+  purge();
   EXPECT_EQ(feed.listing(), "A B");
 }
 
@@ -468,8 +416,8 @@ TEST_F(Roll, AgreesWithAModelOfThreeSourcesAndLateTicks) {
   std::mt19937 random(1);
   std::map<std::string, std::set<std::string>> files{{"main", {"A", "B", "C"}}, {"b", {}}, {"c", {}}};
   std::set<std::string> ever{"A", "B", "C"};
-  feed.declare(closes_source("b", "grace_days = 2"));
-  feed.declare(closes_source("c", "grace_days = 0"));
+  feed.declare(closes_source("b"));
+  feed.declare(closes_source("c"));
   for (int day = 0; day < 300; ++day) {
     auto& [source, keys] = *std::next(files.begin(), static_cast<int>(random() % 3));
     keys.clear();
@@ -478,6 +426,7 @@ TEST_F(Roll, AgreesWithAModelOfThreeSourcesAndLateTicks) {
       keys.insert(std::string(1, static_cast<char>('A' + random() % 16)));
     for (const std::string& key : keys) spelled += *ever.insert(key).first + " ";
     roll(spelled, source);
+    if (day % 3 == 0) purge();
     tick(*std::next(ever.begin(), static_cast<int>(random() % ever.size())));
     for (const std::string& key : ever) {
       const bool is_listed =
@@ -490,23 +439,6 @@ TEST_F(Roll, AgreesWithAModelOfThreeSourcesAndLateTicks) {
 }
 
 // No program could tell these from true files. README.md has them among the limits.
-
-TEST_F(Roll, LimitAKeyThatIsWronglyAbsentForItsWholeGraceIsDeleted) {
-  roll("A B");
-  feed.pass_days(30);
-  roll("A B");
-  EXPECT_FALSE(feed.has("C"));
-}
-
-TEST_F(Roll, AWrongAbsenceLosesNoOthersValueUnderADeclaredGrace) {
-  feed.declare(closes_source("main", "grace_days = 30"));
-  tick("C");
-  roll("A B");
-  feed.pass_days(30);
-  roll("A B");
-  roll("A B C");
-  expect_failure("is lost", [&] { EXPECT_EQ(feed.get("C", "bid"), "7") << "the bid is lost"; });
-}
 
 TEST_F(Roll, LimitAnOverwrittenKeyThatFitsThePatternIsListedAndTheRealOneMarked) {
   EXPECT_THROW(feed.roll(closes_of("A B #N/A")), InputError);

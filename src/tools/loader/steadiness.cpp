@@ -5,7 +5,6 @@
 
 #include "base/csv/column_name.h"
 #include "base/record/text.h"
-#include "tools/loader/load_plan.h"
 
 namespace kestrel::loader {
 namespace {
@@ -50,21 +49,21 @@ std::string Steadiness::example_of(FieldIndex index, const Column& column) const
                      in_quotes(format_value(field, column.example_was)));
 }
 
-void Steadiness::check(std::size_t keys) const {
+void Steadiness::check(std::size_t keys, const Checks& overruled) const {
   if (spoilt_) {
-    throw LoadRefused(Objection::kUnsteady,
-                      fmt::format("a spreadsheet may have spoilt {}. {}. If it is right, give --trust-file",
-                                  in_quotes(schema_.fields[spoilt_->first].name),
-                                  example_of(spoilt_->first, spoilt_->second)));
+    object_unless(overruled, Check::kSpoilt, Objection::kUnsteady,
+                  fmt::format("a spreadsheet may have spoilt {}. {}. If it is right",
+                              in_quotes(schema_.fields[spoilt_->first].name),
+                              example_of(spoilt_->first, spoilt_->second)));
   }
   for (const auto& [index, column] : columns_) {
     if (100 * column.changed <= kMostPercent * std::max(column.compared, keys)) continue;
     const Field& field = schema_.fields[index];
-    throw LoadRefused(
-        Objection::kUnsteady,
+    object_unless(
+        overruled, Check::kSteady, Objection::kUnsteady,
         fmt::format("{} is a steady column, but {} of its {} values differ from the feed's, so columns may "
                     "have changed places. "
-                    "{}. If they are right, give --trust-file{}",
+                    "{}{}. If they are right",
                     in_quotes(field.name), column.changed, column.compared, example_of(index, column),
                     all_steady_
                         ? ". A source with no header has only steady columns until it marks one as steady, "

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "tools/importer/source_reader.h"
+#include "tools/loader/load_plan.h"
 
 namespace kestrel::loader {
 
@@ -19,7 +19,7 @@ class Steadiness {
   void add(std::size_t index, FieldIndex field, const Value& live, const Value& given);
   /// Throws LoadRefused if a column changes for too many of the keys compared, or of `keys` if that is more.
   /// Or if any text, steady or not, changes as a spreadsheet would change it.
-  void check(std::size_t keys) const;
+  void check(std::size_t keys, const Checks& overruled) const;
 
  private:
   struct Column {

@@ -57,7 +57,8 @@ class TestFeed : public FeedRecords {
     std::vector<std::string> prefixes = account.key_prefixes;
     if (prefixes.empty()) prefixes.emplace_back();
     if (!account.fields.empty() || !account.may_list) prefixes.clear();
-    return {*this, state_->store().schema(), state_->loads(), prefixes, others};
+    return {*this, state_->store().schema(), state_->loads(), prefixes,
+            streams ? *streams : state_->loads().streams.beside(account.id)};
   }
 
   /// Commits some spelled batches as one version. Throws InputError if one is refused.
@@ -87,6 +88,8 @@ class TestFeed : public FeedRecords {
     for (std::size_t step = 0; step < plan.size(); ++step) text.add_step(step);
     for (const std::size_t index : plan.shared) text.add_share(index);
     text.add_declaration();
+    text.add_command(
+        request_of({"KESTREL.LOAD", "TURN", "0", std::to_string(loads::count_of(state_->loads().turns, 0))}));
     commit_spelled({std::move(text).finish().first});
   }
 
@@ -161,7 +164,7 @@ class TestFeed : public FeedRecords {
   }
 
   publishers::PublisherAccount account;
-  std::vector<loads::PublisherRange> others;
+  std::optional<std::vector<loads::Stream>> streams;  ///< In place of those that the feed knows.
   importer::ImportOptions options;
 
  private:

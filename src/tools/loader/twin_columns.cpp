@@ -6,7 +6,6 @@
 
 #include "base/csv/column_name.h"
 #include "base/record/text.h"
-#include "tools/loader/load_plan.h"
 
 namespace kestrel::loader {
 namespace {
@@ -58,7 +57,7 @@ void TwinColumns::add(std::size_t index, const Row& live) {
   }
 }
 
-void TwinColumns::check() const {
+void TwinColumns::check(const Checks& overruled) const {
   for (const Pair& pair : pairs_) {
     const auto is_most = [&](std::size_t count) { return 100 * count >= kReversedPercent * pair.compared; };
     const bool is_reversed =
@@ -68,11 +67,11 @@ void TwinColumns::check() const {
     if (!(is_reversed && has_header_ && !pair.has_negatives) &&
         (pair.exchanged < 2 || !is_most(pair.exchanged)))
       continue;
-    throw LoadRefused(
-        Objection::kUnsteady,
+    object_unless(
+        overruled, Check::kSwapped, Objection::kUnsteady,
         fmt::format(
             "in {} of {} records, whichever of {} and {} is the greater in the feed is the less in the "
-            "file, so those columns may have changed places. If they are right, give --trust-file",
+            "file, so those columns may have changed places. If they are right",
             pair.reversed[0] + pair.reversed[1], pair.compared,
             in_quotes(schema_.fields[file_.fields[pair.left]].name),
             in_quotes(schema_.fields[file_.fields[pair.right]].name)));

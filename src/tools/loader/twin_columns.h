@@ -3,7 +3,7 @@
 
 #include <array>
 
-#include "tools/importer/source_reader.h"
+#include "tools/loader/load_plan.h"
 
 namespace kestrel::loader {
 
@@ -15,7 +15,7 @@ class TwinColumns {
   /// For the file's record of that index. `live` has the feed's value for each of the file's fields.
   void add(std::size_t index, const Row& live);
   /// Throws LoadRefused if two have each other's values, or the one that was the greater is now the less.
-  void check() const;
+  void check(const Checks& overruled) const;
 
  private:
   struct Pair {

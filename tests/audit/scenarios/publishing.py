@@ -43,7 +43,9 @@ def start_load(feed: Feed, day: int, *options: str) -> "subprocess.Popen[bytes]"
         feed.site.declare_source("days", file)
     command = [feed.plan.kestrel, "load", str(file), f"--config={feed.site.settings(0)}", "--publisher=audit"]
     # Every name changes from day to day, which a drafted source would refuse.
-    return subprocess.Popen([*command, "--trust-file", *options], stdout=subprocess.DEVNULL)
+    return subprocess.Popen(
+        [*command, "--overrule=steady,heading,streams", *options], stdout=subprocess.DEVNULL
+    )
 
 
 def follow_load(feed: Feed, load: "subprocess.Popen[bytes]", day: int) -> None:

@@ -1,0 +1,77 @@
+#include "server/loads/streams.h"
+
+#include "base/record/commit.h"
+
+namespace kestrel::loads {
+namespace {
+
+void write_field_set(Writer& out, const FieldSet& fields) {
+  out.varint(fields.count());
+  for (std::size_t field = 0; field < fields.size(); ++field) {
+    if (fields[field]) out.varint(field);
+  }
+}
+
+FieldSet read_field_set(Reader& in) {
+  FieldSet fields;
+  for (auto left = in.bounded(kMaxFields); left > 0; --left) fields.set(in.bounded(kMaxFields - 1));
+  return fields;
+}
+
+}  // namespace
+
+void Streams::add(const WrittenFields& more) {
+  for (const auto& [publisher, fields] : more) written[publisher] |= fields;
+}
+
+std::vector<Stream> Streams::beside(PublisherId loader) const {
+  std::vector<Stream> streams;
+  for (const auto& [publisher, its_terms] : terms) {
+    if (publisher == loader && its_terms.is_occasional) continue;
+    if (const auto found = written.find(publisher); found != written.end()) {
+      streams.push_back({its_terms, found->second});
+    } else if (predate_record && its_terms.has_streamed) {
+      streams.push_back({its_terms});
+    }
+  }
+  return streams;
+}
+
+void write_written_fields(Writer& out, const WrittenFields& written) {
+  out.varint(written.size());
+  for (const auto& [publisher, fields] : written) {
+    out.fixed(publisher);
+    write_field_set(out, fields);
+  }
+}
+
+WrittenFields read_written_fields(Reader& in) {
+  WrittenFields written;
+  for (auto left = in.bounded(in.remaining()); left > 0; --left) {
+    const auto publisher = in.fixed<PublisherId>();
+    written[publisher] = read_field_set(in);
+  }
+  return written;
+}
+
+void write_streams(Writer& out, const std::vector<Stream>& streams) {
+  out.varint(streams.size());
+  for (const auto& [terms, written] : streams) {
+    out.text(terms.name);
+    write_names(out, terms.prefixes);
+    write_names(out, terms.fields);
+    out.varint(terms.is_occasional ? 1 : 0);
+    write_field_set(out, written);
+  }
+}
+
+std::vector<Stream> read_streams(Reader& in) {
+  std::vector<Stream> streams;
+  for (auto left = in.bounded(in.remaining()); left > 0; --left) {
+    streams.push_back(
+        {{std::string(in.text()), read_names(in), read_names(in), in.bounded(1) == 1}, read_field_set(in)});
+  }
+  return streams;
+}
+
+}  // namespace kestrel::loads

@@ -1,0 +1,47 @@
+// Which fields each publisher has written outside loads, so that no load undoes a stream's values.
+#pragma once
+
+#include <bitset>
+#include <map>
+
+#include "base/record/bytes.h"
+#include "base/record/limits.h"
+#include "base/record/publisher_id.h"
+
+namespace kestrel::loads {
+
+using FieldSet = std::bitset<kMaxFields>;
+using WrittenFields = std::map<PublisherId, FieldSet>;
+
+/// What the table of publishers says of one that may write.
+struct StreamTerms {
+  std::string name;                   ///< Empty for the writer of a feed without publishers.
+  std::vector<std::string> prefixes;  ///< Empty for every key.
+  std::vector<std::string> fields;    ///< Empty for every field.
+  bool is_occasional = false;
+  bool has_streamed = false;  ///< It has, or may have, done more than load.
+};
+
+/// A publisher that writes outside loads, as a loader is told of it.
+struct Stream {
+  StreamTerms terms;
+  FieldSet written;  ///< Empty if only an earlier release has seen its writes.
+};
+
+struct Streams {
+  WrittenFields written;
+  bool predate_record = false;               ///< The feed comes from a release that did not keep `written`.
+  std::map<PublisherId, StreamTerms> terms;  ///< Not stored, since the table of publishers is.
+
+  void add(const WrittenFields& more);
+  /// As the publisher `loader` sees them. Its own occasional writes are corrections, which its files replace.
+  [[nodiscard]] std::vector<Stream> beside(PublisherId loader) const;
+};
+
+void write_written_fields(Writer& out, const WrittenFields& written);
+void write_streams(Writer& out, const std::vector<Stream>& streams);
+/// These throw FormatError.
+WrittenFields read_written_fields(Reader& in);
+std::vector<Stream> read_streams(Reader& in);
+
+}  // namespace kestrel::loads

@@ -1,0 +1,34 @@
+// The fields that a file sets only when it lists a key, so that it undoes no live value.
+#pragma once
+
+#include "base/record/write_scope.h"
+#include "tools/loader/planning.h"
+
+namespace kestrel::loader {
+
+/// It rests on what the sources, the publishers' terms and the schema declare, and on what the log has shown.
+class LiveFields {
+ public:
+  /// The file must outlive it.
+  LiveFields(const SourcedFile& file, const FeedView& feed, const Checks& overruled);
+
+  /// Why the file leaves this value of a key that it does not newly list, or null if it sets it. `differs`
+  /// says whether the file has another. Throws LoadRefused if it does, and nothing shows whether the value is
+  /// live.
+  [[nodiscard]] const std::string* why_left(std::string_view key, FieldIndex field, bool differs) const;
+
+ private:
+  struct Holder {
+    WriteScope keys;
+    std::string why;
+    bool is_sure = true;
+  };
+
+  void add_stream(const loads::Stream& stream, FieldIndex field, bool is_price);
+  void add_updaters(const FeedView& feed, FieldIndex field);
+
+  const Schema& schema_;
+  std::vector<std::vector<Holder>> holders_;  ///< By field.
+};
+
+}  // namespace kestrel::loader

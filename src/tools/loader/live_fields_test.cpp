@@ -1,0 +1,174 @@
+// What a file that lists instruments does to values that streams write.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "tools/loader/test_feed.h"
+
+namespace kestrel::loader {
+namespace {
+
+struct LiveValues : testing::Test {
+  explicit LiveValues(loads::LoadState state = {}) : feed(priced_schema(), std::move(state)) {
+    declare_master();
+    feed.streams.emplace();
+    feed.load(morning);
+    feed.streams.reset();
+  }
+
+  static Schema priced_schema() {
+    Schema schema = with_drop_mark(TestFeed::old_schema());
+    schema.valuation = R"({"price": "bid"})";
+    return schema;
+  }
+  /// `more` is further TOML for the column of bids.
+  void declare_master(const std::string& more = "") {
+    feed.declare(R"(name = "master"
+        key = { columns = ["Symbol"] }
+        columns = [{ header = "Symbol" }, { header = "Lot", field = "lot" }, { header = "Bid", field = "bid")" +
+                 more + "}]");
+  }
+  void tick(std::string_view key = "EQ:A") { feed.commit({{"HSET", key, "bid", "11"}}); }
+  std::string bids() {
+    std::vector<std::string> bids;
+    for (const std::string& key : feed.keys()) bids.push_back(feed.get(key, "bid"));
+    return fmt::to_string(fmt::join(bids, " "));
+  }
+  static loads::FieldSet only_bid() { return loads::FieldSet().set(priced_schema().find("bid").value()); }
+
+  TestFeed feed;
+  std::string header = "Symbol,Lot,Bid\n";
+  std::string morning = header + "EQ:A,1,10\nFX:B,1,20\n";
+  std::string later = header + "EQ:A,1,12\nFX:B,1,22\n";
+};
+
+TEST_F(LiveValues, ListingAShareUndoesNoTick) {
+  tick();
+  feed.restart();
+  const LoadSummary summary = feed.load(morning + "NEW,1,30\n");
+  EXPECT_EQ(bids(), "11 20 30");
+  EXPECT_EQ(summary.changed.count, 0);
+  EXPECT_EQ(summary.fields[1].left, 1);
+  feed.roll(morning);
+  EXPECT_EQ(bids(), "11 20 30");
+}
+
+TEST_F(LiveValues, NorDoesChangingItsLotWhileItTicks) {
+  tick("FX:B");
+  const auto load = feed.prepare(header + "EQ:A,2,10\n", "", {});
+  tick();
+  feed.send(load.plan, load.file.content);
+  EXPECT_EQ(bids(), "11 11");
+  EXPECT_EQ(feed.get("EQ:A", "lot"), "2");
+  EXPECT_EQ(load.plan.summary.fields[0].changed, 1);
+  EXPECT_EQ(load.plan.summary.fields[1].changed, 0);
+}
+
+TEST_F(LiveValues, APriceThatAStreamWithdrewStaysAway) {
+  feed.commit_spelled({request_of({"HDEL", "EQ:A", "bid"}), request_of({"HDEL", "FX:B", "bid"})});
+  feed.load(morning);
+  EXPECT_EQ(bids(), " ");
+}
+
+TEST_F(LiveValues, FilesSetWhatOnlyLoadsAndListingsHaveWritten) {
+  feed.load("symbol,bid\nEQ:A,9\n");
+  feed.commit({{"HSET", "NEW", "bid", "5", "lot", "1"}});
+  feed.commit({{"HSET", "NEW", "close", "5"}});
+  feed.load(later);
+  EXPECT_EQ(bids(), "12 22 5");
+}
+
+TEST_F(LiveValues, AStreamMayReplaceWholeRecords) {
+  feed.commit({{"DEL", "EQ:A"}, {"HSET", "EQ:A", "bid", "11"}});
+  feed.load(morning);
+  EXPECT_EQ(bids(), "11 20");
+  EXPECT_EQ(feed.get("EQ:A", "lot"), "1");
+}
+
+TEST_F(LiveValues, AStreamHoldsOnlyItsOwnKeys) {
+  feed.streams = {{{.name = "shares", .prefixes = {"EQ:"}}, only_bid()}};
+  feed.load(later);
+  EXPECT_EQ(bids(), "10 22");
+}
+
+TEST_F(LiveValues, ASourceMaySayOtherwiseEitherWay) {
+  declare_master(", only_when_listing = true");
+  feed.load(later);
+  EXPECT_EQ(bids(), "10 20");
+  tick();
+  declare_master(", only_when_listing = false");
+  feed.load(later);
+  EXPECT_EQ(bids(), "12 22");
+}
+
+TEST_F(LiveValues, ACorrectionOrAnOverruledLoadReplacesThem) {
+  tick();
+  feed.load("symbol,bid\nEQ:A,9\n");
+  EXPECT_EQ(bids(), "9 20");
+  feed.load(later, "", {.overruled = {Check::kStreams}});
+  EXPECT_EQ(bids(), "12 22");
+}
+
+TEST_F(LiveValues, AMarkedKeyIsListedAfreshUnlessItWasWrittenToday) {
+  feed.roll(header);
+  feed.pass_days(90);
+  tick();
+  feed.roll(later);
+  EXPECT_EQ(bids(), "11 22");
+}
+
+TEST_F(LiveValues, APriceThatMayBeLiveIsAskedAbout) {
+  feed.streams = {{{.name = "desk", .is_occasional = true}, only_bid()}};
+  EXPECT_EQ(objection_to([&] { feed.load(later); }), Objection::kMayBeLive);
+  feed.load(header + "EQ:A,2,10\n");
+  feed.streams.reset();
+  feed.declare(R"(name = "quotes"
+      role = "updates"
+      key = { columns = ["Symbol"] }
+      columns = [{ header = "Symbol" }, { header = "Price", field = "bid" }])");
+  EXPECT_EQ(objection_to([&] { feed.load(later); }), Objection::kMayBeLive);
+  EXPECT_EQ(bids(), "10 20");
+}
+
+struct UpgradedLiveValues : LiveValues {
+  /// An earlier release's state has no unfinished load, and no flag.
+  static loads::LoadState earlier_state() {
+    const Bytes bytes{0, 0};
+    Reader in(bytes);
+    return loads::read_load_state(in);
+  }
+  UpgradedLiveValues() : LiveValues(earlier_state()) {}
+};
+
+TEST_F(UpgradedLiveValues, NoPriceIsReplacedBeforeTheLogShowsWhatStreamsWrite) {
+  feed.restart();
+  EXPECT_EQ(objection_to([&] { feed.load(later); }), Objection::kMayBeLive);
+  tick();
+  feed.load(later);
+  EXPECT_EQ(bids(), "11 20");
+}
+
+TEST_F(UpgradedLiveValues, AStreamsDeclaredFieldsStay) {
+  feed.streams = {{{.name = "quotes", .fields = {"bid"}}}};
+  feed.load(later);
+  EXPECT_EQ(bids(), "10 20");
+}
+
+TEST(WideSchema, AStreamHoldsNoFieldThatSharesItsBit) {
+  Schema schema = TestFeed::old_schema();
+  while (schema.fields.size() < 66) {
+    schema.groups.back().push_back(static_cast<FieldIndex>(schema.fields.size()));
+    schema.fields.push_back({.name = fmt::format("f{}", schema.fields.size()), .type = FieldType::kInt});
+  }
+  TestFeed feed(with_drop_mark(schema));
+  feed.declare(closes_source("main"));
+  feed.load(closes_of("A", 10));
+  feed.commit({{"HSET", "A", "f65", "1"}});
+  feed.load(closes_of("A", 11));
+  EXPECT_EQ(feed.get("A", "close"), "11");
+  feed.commit({{"HSET", "A", "close", "12"}});
+  feed.load(closes_of("A", 11));
+  EXPECT_EQ(feed.get("A", "close"), "12");
+}
+
+}  // namespace
+}  // namespace kestrel::loader

@@ -1,0 +1,33 @@
+"""A file that lists instruments undoes no price that a stream has written."""
+
+from harness import kestrel
+from publisher_rig import client, publisher
+
+MORNING = "symbol,last,name\nEQ:A,10.00,Alpha\nFX:B,20.00,Beta\n"
+NOON = "symbol,last,name\nEQ:A,10.00,Alpha plc\nEQ:C,30.00,Gamma\nFX:B,21.00,Beta\n"
+
+
+def test_a_file_leaves_a_streams_prices_while_its_terms_say_that_it_is_one(make_feed, tmp_path):
+    def load(*options, check=True):
+        reach = "--config", feed.servers[0].config, "--publisher", "reference"
+        return kestrel("load", tmp_path / "noon.csv", *reach, *options, check=check)
+
+    def prices():
+        return [quotes.hget(key, "last") for key in ("EQ:A", "EQ:C", "FX:B")]
+
+    feed = make_feed("--publisher", "reference", records=MORNING)
+    publisher(feed, "add", "quotes", "--key-prefixes", "EQ:")
+    quotes = client(feed, feed.servers[0], "quotes")
+    quotes.hset("EQ:A", "last", "11.00")
+    (tmp_path / "noon.csv").write_text(NOON)
+    plan = load().stdout
+    assert prices() == ["11.00", "30.00", "21.00"] and quotes.hget("EQ:A", "name") == "Alpha plc"
+    assert "1 in 'last'" in plan and "1 in 'name'" in plan
+    assert "1 values of 'last' differ and stay, as 'quotes' streams that field" in plan
+
+    publisher(feed, "set", "quotes", "--occasional")
+    assert "only_when_listing" in load(check=False).stderr
+    assert "--overrule" in load("--trust-file", check=False).stderr
+    assert prices()[0] == "11.00"
+    load("--overrule", "streams")
+    assert prices()[0] == "10.00"
