@@ -20,8 +20,11 @@ revived the old certificate, as a model tester found. So each revocation is note
 **Later gaps.** A certificate is now noted when it is issued, and a move revokes the old one. A revocation closes the member's connections, and a server with an empty disk takes the
 voters' revocations before it joins. A model tester found that `survive` and the way back from a restore forgot them all. So they hold under any list, are kept outside the log's folder, and travel in backups.
 
-**Left.** A removed certificate can still list the servers, since that is how its server learns of the removal. One that was removed under 0.5.0 is known by its host alone, and so opens etcd's port.
+**The list.** Until 0.7.0 a removed certificate could still list the servers, since that was how its server learnt of the removal. It is now told only that it is revoked, and whether
+its list is out of date, on which its server ends. A command that has revoked its own certificate takes those refusals as the sign that its change has been stored.
+
+**Left.** A certificate that was removed under 0.5.0 is known by its host alone, and so opens etcd's port.
 The machine also holds the signing key and the seats' secrets, so it must be wiped.
 
 **Tests.** `test_a_removed_servers_bundle_runs_no_command`, `test_a_removed_servers_certificate_does_not_open_the_logs_port`, `test_a_removed_server_is_told_apart_from_another_on_its_host`,
-`test_the_certificate_of_a_server_that_never_voted_is_revoked_too` and `test_revocations.py`, where `test_a_former_servers_bundle_does_not_list_the_servers` is an expected failure.
+`test_the_certificate_of_a_server_that_never_voted_is_revoked_too` and `test_revocations.py`.

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 import subprocess
 from pathlib import Path
 
@@ -43,7 +44,7 @@ def test_the_others_go_on_from_the_best_log_on_a_full_disk(make_feed, small_disk
     move_data(full, small_disk)
     full.start(*enter)
     feed.start()
-    others[1].kill()
+    others[1].signal(signal.SIGSTOP)  # It keeps its vote, so the start needs no operator.
     writer = Publisher([full])
     writer.advance()
     writer.stop()

@@ -268,10 +268,21 @@ def test_a_rebuild_closes_the_logs_port_to_a_certificate_that_nothing_lists(make
         pytest.fail("it lists the members")
 
 
-@known_fault("a former server learns of its removal from that list")
 def test_a_former_servers_bundle_does_not_list_the_servers(make_feed):
     feed = make_feed("--tls", servers=3)
     former = with_a_former_server(feed)
     place(feed, "add", "s5", "127.0.5.1")
-    if "127.0.5.1" in kestrel("server", "list", "--config", former.config, check=False).stdout:
-        pytest.fail("it lists a later server")
+    listing = kestrel("server", "list", "--config", former.config, check=False)
+    assert listing.returncode == 1 and "no longer takes" in listing.stderr
+    seen = kestrel("members", "--config", former.config, check=False).stdout
+    assert "s5" not in listing.stdout + listing.stderr + seen and "voter" not in seen
+    assert kestrel("serve", former.config, check=False).returncode == DISPLACED
+
+
+def test_a_server_is_removed_with_its_own_bundle(make_feed):
+    feed = make_feed("--tls", servers=3)
+    feed.servers.append(last := place(feed, "add", "s4", "127.0.4.1"))
+    feed.start()
+    assert "s4 is removed" in change(feed, "remove", "s4").stdout
+    await_end(feed, last)
+    feed.wait_until_healthy()

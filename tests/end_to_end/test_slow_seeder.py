@@ -1,6 +1,7 @@
 """One very slow disk does not keep the other servers down after a stop of all."""
 
 import shutil
+import signal
 
 from harness import wait_until
 from server_rig import Publisher
@@ -15,7 +16,7 @@ def start_on_a_very_slow_disk(server):
 def test_the_others_go_on_from_the_best_log_on_a_very_slow_disk(make_feed, quiet_disk):
     feed = make_feed(servers=3, place=quiet_disk)
     slow, emptied, lagging = feed.servers
-    lagging.kill()
+    lagging.signal(signal.SIGSTOP)  # It keeps its vote, so the start needs no operator.
     writer = Publisher([slow])
     writer.advance()
     writer.stop()

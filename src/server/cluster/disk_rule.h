@@ -69,6 +69,8 @@ class DiskRule {
   [[nodiscard]] Decision decide_seeding(const MemberStatuses& statuses) const;
   [[nodiscard]] std::optional<Decision> wait_for_missing_logs(const MemberStatuses& statuses,
                                                               std::size_t best) const;
+  [[nodiscard]] std::optional<Decision> wait_for_unproven_disks(const MemberStatuses& statuses,
+                                                                std::size_t best) const;
   [[nodiscard]] std::string remedy_for_unproven(ServerSet lost, ServerSet silent) const;
   /// How long this trouble has been seen in every decision.
   Duration endure(Trouble trouble, Instant now);

@@ -127,9 +127,18 @@ TEST(DiskRule, ADiskOfAnotherStartFromTheSameCopiesDoesNotJoinUnasked) {
     const MemberStatus later = with_three_lineages(holding(9, 2, 3));
     EXPECT_THAT(at_once({later, later, other}).reason, HasSubstr("two histories: a and b against c"));
   }
-  for (const MemberStatus& own :
-       {having_served(50, 999, 5), having_served(40, 200, 4), having_served(10, 5, 1)})
+  for (const MemberStatus& own : {having_served(50, 999, 5), having_served(40, 200, 4)})
     EXPECT_EQ(at_once({own, running, running}).action, kJoin);
+}
+
+TEST(DiskRule, ADiskFromBeforeTheLogsNotedHistoryDoesNotJoinUnasked) {
+  const MemberStatus ancient = having_served(10, 5, 1);
+  const MemberStatus running = with_three_lineages(writing());
+  EXPECT_THAT(at_once({ancient, running, running}).reason, HasSubstr("two histories: a against b and c"));
+  MemberStatus later = with_three_lineages(holding(9, 2, 3));
+  EXPECT_THAT(at_once({later, later, ancient}).reason, HasSubstr("two histories: a and b against c"));
+  later.traces.served = ancient.traces.served;
+  EXPECT_EQ(at_once({later}).action, kSeed) << "a lone server's time has started afresh";
 }
 
 TEST(DiskRule, AJoinerReadsItsDiskOnlyIfItHasMissedAGeneration) {
@@ -162,14 +171,27 @@ TEST(DiskRule, NoLogGoesOnThatLacksAVersionWhichHasAired) {
   EXPECT_THAT(at_once({listener, among(0b111), emptied()}).reason, HasSubstr("a heard later versions"));
 }
 
-// The copy was taken while b was off. A power cut that spoils one disk looks the same, and needs no operator.
+// It may be a copy that was taken while b was off. A power cut that spoils one disk looks the same.
 TEST(DiskRule, OneRestartedVoterOfTwoIsNotTrustedBesideAnEmptyOne) {
   MemberStatus copy = among(0b101);
   copy.position->head = 9;
-  expect_failure("starting generation", [&] {
-    const Decision decision = at_once({copy, among(0b111), emptied()});
-    EXPECT_EQ(decision.action, kWait) << decision.reason;
-  });
+  EXPECT_THAT(at_once({copy, among(0b111), emptied()}).reason,
+              HasSubstr("disk of a is an old copy. If none is, stop c and run `kestrel replace c"));
+  const MemberStatus excused{.phase = Phase::kSurveyed, .excused = true};
+  EXPECT_EQ(at_once({copy, among(0b111), excused}).action, kSeed);
+  EXPECT_EQ(at_once({copy, emptied(), copy}).action, kSeed) << "b did not vote";
+  EXPECT_EQ(at_once({among(0b100), among(0b100), emptied()}).action, kWait) << "either may have joined c";
+  copy.unbroken = true;
+  EXPECT_EQ(at_once({copy, among(0b111), emptied()}).action, kSeed);
+}
+
+TEST(DiskRule, ARestartedSeederIsTrustedOnlyBesideADiskThatWasEmptyBeforeItsSeed) {
+  MemberStatus seeder = among(0b001);
+  seeder.position->generation = 2;
+  MemberStatus empty = emptied();
+  EXPECT_THAT(at_once({seeder, among(0b111), empty}).reason, HasSubstr("disk of a is an old copy"));
+  empty.promise.generation = 2;
+  EXPECT_EQ(at_once({seeder, among(0b111), empty}).action, kSeed);
 }
 
 TEST(DiskRule, ThreeOfFiveWaitIfAnOldCopyAmongThemCouldHideAWrite) {

@@ -9,11 +9,9 @@
 namespace kestrel::cluster {
 namespace {
 
-/// By these a server learns that it has been removed, or tells another that it has been added.
-bool is_open_call(const grpc::AuthMetadataProcessor::InputMetadata& metadata) {
+bool is_call(const grpc::AuthMetadataProcessor::InputMetadata& metadata, const char* name) {
   const auto path = metadata.find(":path");
-  return path != metadata.end() &&
-         (path->second.ends_with(".Supervision/Ask") || path->second.ends_with(".Supervision/ListMembers"));
+  return path != metadata.end() && path->second.ends_with(name);
 }
 
 }  // namespace
@@ -25,12 +23,14 @@ std::string serial_of_caller(const grpc::AuthContext& caller) {
 
 grpc::Status ListedCallers::Process(const InputMetadata& metadata, grpc::AuthContext* context,
                                     OutputMetadata* /*consumed*/, OutputMetadata* /*response*/) {
-  if (is_open_call(metadata)) return grpc::Status::OK;
+  // By this a server learns that it has been removed, or tells another that it has been added.
+  if (is_call(metadata, ".Supervision/Ask")) return grpc::Status::OK;
   if (const Serials revoked = revoked_(); !revoked.empty() && is_revoked(revoked, serial_of_caller(*context)))
     return {grpc::UNAUTHENTICATED,
             "this bundle's certificate is that of a server which the feed no longer has"};
   const config::ServerList list = list_();
-  if (list.revision == 0) return grpc::Status::OK;
+  // A command that has just removed its own bundle's server waits for the member to go.
+  if (list.revision == 0 || is_call(metadata, ".Supervision/ListMembers")) return grpc::Status::OK;
   std::vector<std::string> hosts(list.servers.size());
   std::ranges::transform(list.servers, hosts.begin(), &config::ServerAddress::host);
   for (const grpc::string_ref& text : context->FindPropertyValues(GRPC_X509_PEM_CERT_PROPERTY_NAME)) {

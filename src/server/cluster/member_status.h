@@ -124,6 +124,7 @@ struct MemberStatus {
   Landmark aired;                        ///< The last that it has heard of, on the air or in a heartbeat.
   std::string serial;                    ///< Of its own certificate.
   bool refuses_asker = false;            ///< The asker's certificate is revoked, so little else is filled in.
+  bool dismisses_asker = false;          ///< It also has a later list than the asker's.
   LineageName served_name = 0;           ///< Of the last log that has opened on its disk.
   /// While it votes, or once surveyed: the latest lineages of that log, with its own last.
   std::vector<Ancestor> history;

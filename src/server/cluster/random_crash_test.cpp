@@ -4,6 +4,7 @@
 #include <numeric>
 #include <random>
 
+#include "server/cluster/roster.h"
 #include "server/cluster/silent_voters.h"
 #include "server/cluster/test_cluster.h"
 
@@ -63,20 +64,48 @@ void write_for(TestCluster& cluster, Claims& claims, Duration span) {
   }
 }
 
+/// The last voter of three servers is not trusted beside an emptied disk, if it has restarted. Only then does
+/// an operator act, as the status advises.
+bool heals(TestCluster& cluster, std::optional<std::size_t> emptied) {
+  if (!emptied || cluster.size() != config::kFewestServers) return cluster.all_serve();
+  const std::size_t other = (*emptied + 1) % cluster.size();
+  const std::string name = cluster.settings(0).members[*emptied].name;
+  const bool has_quorum = eventually([&] {
+    Roster roster(cluster.settings(other));
+    const std::optional<MemberStatus>& status = roster.rows()[other].status;
+    if (!cluster.runs(*emptied)) {
+      roster.go_on_without(name);
+    } else if (status && status->description.find("If none is, stop " + name) != std::string::npos) {
+      cluster.stop(*emptied);
+    }
+    return roster.has_quorum();
+  });
+  cluster.start_all();
+  return has_quorum && cluster.all_serve();
+}
+
+/// Gives the server if its disk is now empty, and nothing if it is old.
+std::optional<std::size_t> spoil(TestCluster& cluster, std::size_t server, std::mt19937& random) {
+  const bool empties = random() % 2 != 0;
+  empties ? cluster.empty_disk(server) : cluster.roll_back_disk(server);
+  return empties ? std::optional(server) : std::nullopt;
+}
+
 /// Ends healthy. One disk is spoiled, at most once.
 void play_round(TestCluster& cluster, Claims& claims, std::mt19937& random) {
   const std::size_t victim = random() % cluster.size();
   const unsigned spoiling = 1 + random() % 5;
+  std::optional<std::size_t> emptied;
   for (unsigned step = 0; step < 6; ++step) {
     write_for(cluster, claims, std::chrono::milliseconds(random() % 600));
     if (random() % 4 == 0) cluster.crash_all();
     cluster.crash(random() % cluster.size());
     if (step == 0 || step == spoiling) cluster.crash(victim);
     if (step == 0) cluster.save_disk(victim);
-    if (step == spoiling) random() % 2 == 0 ? cluster.roll_back_disk(victim) : cluster.empty_disk(victim);
+    if (step == spoiling) emptied = spoil(cluster, victim, random);
     cluster.start_all();
   }
-  ASSERT_TRUE(cluster.all_serve());
+  ASSERT_TRUE(heals(cluster, emptied));
 }
 
 /// Ends healthy. A minority stays away for about as long as its removal takes, and then others restart. The
@@ -95,11 +124,11 @@ void play_absence(TestCluster& cluster, Claims& claims, std::mt19937& random) {
   for (const std::size_t server : absent) cluster.crash(server);
   write_for(cluster, claims, SilentVoters::kPatience + std::chrono::milliseconds(random() % 1500));
   for (const std::size_t server : restarted) cluster.crash(server);
-  random() % 2 == 0 ? cluster.roll_back_disk(restarted[0]) : cluster.empty_disk(restarted[0]);
+  const std::optional<std::size_t> emptied = spoil(cluster, restarted[0], random);
   for (const std::size_t server : restarted) cluster.start(server);
   write_for(cluster, claims, std::chrono::milliseconds(random() % 6000));
   cluster.start_all();
-  ASSERT_TRUE(cluster.all_serve());
+  ASSERT_TRUE(heals(cluster, emptied));
 }
 
 class RandomCrashes : public testing::TestWithParam<std::size_t> {};

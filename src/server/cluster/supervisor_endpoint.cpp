@@ -24,18 +24,6 @@ constexpr Duration kRelayedAskTimeout = kAskTimeout / 2;
 constexpr int kMostThreads = 32;
 constexpr int kMostRequestBytes = kRestorePartBytes + 4096;
 
-/// Enough for it to end, and for a command with its bundle to see the change take effect.
-MemberStatus for_former_server(const MemberStatus& status) {
-  return {.phase = status.writes ? Phase::kVoting : Phase::kStarting,
-          .writes = status.writes,
-          .description = "no longer takes this bundle's certificate",
-          .follows = status.follows,
-          .list = status.list,
-          .list_stored = status.list_stored,
-          .servers_off = status.servers_off,
-          .refuses_asker = true};
-}
-
 class Service final : public supervision::Supervision::Service {
  public:
   Service(const ClusterSettings& settings, OwnStatus& status, RestoreStaging& staging, ListKeeper& others)
@@ -48,11 +36,12 @@ class Service final : public supervision::Supervision::Service {
   Status Ask(ServerContext* context, const Request* request, supervision::MemberStatus* reply) override {
     return answer(*request, [&] {
       const Serials revoked = settings_.revoked();
+      const config::ServerList its_list = config::decode_server_list(request->list());
       if (!revoked.empty() && is_revoked(revoked, serial_of_caller(*context->auth_context()))) {
-        *reply = write_status(for_former_server(status_.get()));
+        *reply = write_status(for_former_server(its_list));
         return true;
       }
-      status_.hear_of(config::decode_server_list(request->list()));
+      status_.hear_of(its_list);
       MemberStatus status = status_.get();
       status.clogged = request->about_links() && status.writes && has_clogged_link(self_.etcd_peer_port);
       status.revoked = revoked;
@@ -257,6 +246,20 @@ class Service final : public supervision::Supervision::Service {
 
  private:
   enum class Fate : std::uint8_t { kPromotion, kEviction };
+
+  /// It names no server. One whose list is out of date has been removed or moved, and ends on hearing that. A
+  /// command with its bundle waits for `list_stored`, which here also says that its member has gone.
+  MemberStatus for_former_server(const config::ServerList& its_list) {
+    const MemberStatus own = status_.get();
+    const std::shared_ptr<etcd_log::EtcdClient> member = status_.voter();
+    const auto members = own.writes && member ? member->members(kRelayedAskTimeout) : std::nullopt;
+    const ClusterSettings present{.members = own.list.servers, .revision = own.list.revision};
+    return {.phase = Phase::kStarting,
+            .description = "no longer takes this bundle's certificate",
+            .list_stored = own.list_stored && members && find_stray(*members, present) == nullptr,
+            .refuses_asker = true,
+            .dismisses_asker = own.list.revision > its_list.revision};
+  }
 
   /// False if the other has been asked for, since a request that timed out may yet take effect.
   bool settle_fate(etcd_log::MemberId learner, Fate fate) {

@@ -94,6 +94,7 @@ std::optional<MemberStatus> read_status(const supervision::MemberStatus& message
   status.revoked = {message.revoked().begin(), message.revoked().end()};
   status.serial = message.serial();
   status.refuses_asker = message.refuses_asker();
+  status.dismisses_asker = message.dismisses_asker();
   read_past(message, status);
   if (message.has_position()) status.position = read_position(message.position());
   return status;
@@ -151,6 +152,7 @@ supervision::MemberStatus write_status(const MemberStatus& status) {
   message.mutable_revoked()->Assign(status.revoked.begin(), status.revoked.end());
   message.set_serial(status.serial);
   message.set_refuses_asker(status.refuses_asker);
+  message.set_dismisses_asker(status.dismisses_asker);
   write_past(status, message);
   message.set_description(status.description);
   if (status.position) write_position(*status.position, *message.mutable_position());

@@ -34,6 +34,8 @@ class Holders {
   /// Why no batch should commit, since it could not be acknowledged. Empty while versions are being saved.
   [[nodiscard]] std::string objection() const;
   [[nodiscard]] SavingRule rule() const;
+  /// Whether one site is enough to save a version, or still holds one that it saved alone.
+  [[nodiscard]] bool rests_on_one_site() const;
 
  private:
   void count();
@@ -45,6 +47,7 @@ class Holders {
   Version here_ = 0;
   HeldVersions held_;
   Version saved_ = 0;
+  Version saved_alone_ = 0;  ///< Zero once a second site holds it.
   Instant applied_at_;
   Duration elapsed_{};  ///< While versions came.
   std::deque<std::pair<Version, Duration>>

@@ -85,6 +85,18 @@ TEST_F(HoldersTest, RefusesForAsLongAsTheOtherSiteIsSilentOrFarBehind) {
   EXPECT_EQ(holders_.objection(), "");
 }
 
+TEST_F(HoldersTest, RestsOnOneSiteUntilOneThatReturnsHoldsWhatWasSavedWithoutIt) {
+  rule_.off = {"c"};
+  apply_for(10 * kVersionSpan);
+  EXPECT_EQ(saved(), 10);
+  rule_.off.clear();
+  apply_for(10 * kVersionSpan);
+  holders_.heard("c", lineage_, {9});
+  EXPECT_TRUE(holders_.rests_on_one_site());
+  holders_.heard("c", lineage_, {10});
+  EXPECT_FALSE(holders_.rests_on_one_site());
+}
+
 TEST_F(HoldersTest, AStallOfTheWholeFeedRefusesNobody) {
   apply_for(kVersionSpan);
   now_ += 10 * Holders::kPatience;

@@ -219,7 +219,7 @@ status::Report own_report(NodeContext& node, const std::string& member, const re
     heard = heard || is_heard(status, heartbeat.watermarks, channel);
   return {{"name", node.config.name},
           {"site", node.config.self().site.empty() ? Json() : Json(node.config.self().site)},
-          {"only_site_left", live && (node.config.only_site_left || node.holders.rule().has_one_site_left())},
+          {"only_site_left", live && (node.config.only_site_left || node.holders.rests_on_one_site())},
           {"reachable", true},
           {"ready", status.ready()},
           {"role", kRoleNames.at(static_cast<std::size_t>(status.role))},

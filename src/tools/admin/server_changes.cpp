@@ -78,6 +78,9 @@ ServerChange::ServerChange(settings::ServerConfig config)
     if (std::ranges::none_of(statuses, &std::optional<cluster::MemberStatus>::has_value))
       throw InputError(fmt::format("none of {} answers", fmt::join(list_.names(), ", ")));
     for (const std::optional<cluster::MemberStatus>& status : statuses) {
+      if (status && status->refuses_asker)
+        throw InputError(
+            "the feed no longer takes this bundle's certificate: use a present server's --config");
       if (status && status->list.revision > list_.revision) list_ = status->list;
     }
   }
@@ -165,7 +168,8 @@ void ServerChange::commit(std::vector<settings::ServerAddress> servers, const st
     for (std::size_t server = 0; server < statuses.size(); ++server) {
       const std::optional<cluster::MemberStatus>& status = statuses[server];
       if (!status) continue;
-      if (status->list == next || (steady && status->writes && links.change_servers(server, next, serial)))
+      if (status->list == next || status->refuses_asker ||
+          (steady && status->writes && links.change_servers(server, next, serial)))
         return true;
       if (status->list.revision >= next.revision)
         throw std::runtime_error("the servers have changed meanwhile: see `kestrel server list`");
@@ -186,7 +190,8 @@ void ServerChange::note(const cluster::Grant& grant) const {
     for (std::size_t server = 0; server < statuses.size(); ++server) {
       const std::optional<cluster::MemberStatus>& status = statuses[server];
       // The grant may have revoked the very certificate that this command runs with.
-      if (!status || !status->writes || status->refuses_asker) continue;
+      logged = logged || (status && status->refuses_asker);
+      if (!status || !status->writes) continue;
       const std::optional<bool> noted = links.note_certificate(server, grant);
       logged = logged || noted.has_value();
       stored = stored && (noted.value_or(false) || status->disk == cluster::Disk::kUnwritable);
@@ -205,7 +210,14 @@ void ServerChange::await_effect() const {
   std::string shortage;
   const auto has_taken_effect = [&] {
     const cluster::MemberStatuses statuses = links.ask_all();
-    const cluster::ServerSet holders = cluster::steady_servers(list_, list_, statuses);
+    cluster::ServerSet holders = cluster::steady_servers(list_, list_, statuses);
+    // If the change has revoked this command's certificate, a refusal is all that shows who has made it.
+    std::size_t refusals = 0;
+    for (std::size_t server = 0; server < statuses.size(); ++server) {
+      if (!statuses[server] || !statuses[server]->refuses_asker) continue;
+      ++refusals;
+      holders[server] = statuses[server]->list_stored;
+    }
     shortage = why_unsaved(rule_under(list_, list_, statuses), list_, holders);
     if (!shortage.empty()) return false;
     const auto writes = [](const std::optional<cluster::MemberStatus>& each) { return each && each->writes; };
@@ -213,7 +225,8 @@ void ServerChange::await_effect() const {
       return each && each->writes && each->list.revision < list_.revision;
     };
     const auto writer = std::ranges::find_if(statuses, writes);
-    if (writer == statuses.end() || std::ranges::any_of(statuses, lags)) return false;
+    if (writer == statuses.end()) return refusals > 0;
+    if (std::ranges::any_of(statuses, lags)) return false;
     const auto members = links.list_members(writer - statuses.begin());
     return members && cluster::find_stray(*members, settings) == nullptr;
   };

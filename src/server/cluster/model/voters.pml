@@ -6,7 +6,9 @@
  * ends. At each seed any minority may be silent, and either disks are empty or excused, or one is as it was at
  * an earlier moment. A server that has suffered none of that may have run without a break.
  * With TWO_GONE, one of three servers may be empty while another is empty or excused.
- * With EMPTY_AND_OLD, no operator acts, and the last fault may empty disks beside the old one.
+ * With EMPTY_AND_OLD, no operator acts, and the last fault may empty disks beside the old one. Three servers then
+ * need keep the write only if the best log has fewer than three voters, and nothing later was promised. The rest
+ * looks like a power cut that spoils one disk.
  *
  * A story has STEPS entries or seeds, and a last seed. It begins with all SERVERS voting, or with REPLACED a
  * bare majority. With CHANGES, so many servers are added or removed on the way, and with SHRINKING only
@@ -32,6 +34,7 @@
  *   ALONE_PROMISED   or although it has promised a later generation
  *   SAVE_ON_COMMIT   a quorum of the voters is enough to save a write
  *   TRUST_THREE      with EMPTY_AND_OLD, three of five go on unasked though two of them are no quorum
+ *   TRUST_LAST_VOTER with EMPTY_AND_OLD, the only voter that is left of three servers goes on though it has restarted
  *   REMOVE_TO_ONE    the leader may remove every other voter
  * These change the rule by which a seed does without one silent voter:
  *   VOTER_OF_THREE   three voters are enough
@@ -290,6 +293,13 @@ inline join() {
 #else
 #define ONE_VOTER_IS_SPARE (FOUR_VOTE && ONE_IS_MISSING && last <= disk[best].generation)
 #endif
+#ifdef TRUST_LAST_VOTER
+#define RESTS_ON_LAST_VOTER false
+#else
+#define EMPTY_SINCE(server) (HAS(lost & ~disk[best].voters, server) && promised[server] == disk[best].generation)
+#define RESTS_ON_LAST_VOTER (COUNT(disk[best].voters & ~lost) < 2 && !ONE_IS_CURRENT && \
+  !EMPTY_SINCE(0) && !EMPTY_SINCE(1) && !EMPTY_SINCE(2))
+#endif
 #ifdef SPARE_FOR_SURVIVOR
 #define HAS_RUN_ON(server) (HAS(unbroken & ~silent, server) && disk[server].generation == disk[best].generation)
 #define TWO_HAVE_RUN_ON \
@@ -434,7 +444,10 @@ inline restart() {
      :: COUNT(lost | UNLISTED) >= 2 && TWO_HELD_MORE -> assert(CHANGES > 0 || disk[best].voters != ALL); steps = STEPS + 1
 #ifdef EMPTY_AND_OLD
      /* The other searches go on here, as an operator may. */
-     :: lost != 0 && COUNT(lost | silent) >= 2 && RESTS_ON_ONE_DISK -> steps = STEPS + 1
+     :: SERVERS > 3 && lost != 0 && COUNT(lost | silent) >= 2 && RESTS_ON_ONE_DISK -> steps = STEPS + 1
+     :: SERVERS == 3 && lost != 0 && RESTS_ON_LAST_VOTER -> steps = STEPS + 1
+     /* No rule can tell, so the story is not judged. */
+     :: SERVERS == 3 && lost != 0 && (disk[best].voters == ALL || last > disk[best].generation) -> steps = STEPS + 1
 #endif
      :: else -> if :: steps <= STEPS -> choose_equal() :: else fi; skip; d_step { seed() }
      fi
