@@ -30,9 +30,10 @@ COMMITS = {
     "0.3.0": "e6cc970",
     "0.4.0": "04a0652c",
     "0.5.0": "1436bd79",
+    "0.6.0": "bfdabda4",
 }
 # These have today's air, and the feed names their runs.
-SAME_AIR = {"0.5.0"}
+SAME_AIR = {"0.5.0", "0.6.0"}
 
 
 def built_tree(release):
