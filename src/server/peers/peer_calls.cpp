@@ -12,8 +12,8 @@
 namespace kestrel::peers {
 namespace {
 
-using peer::v7::Envelope;
-using peer::v7::Peer;
+using peer::v8::Envelope;
+using peer::v8::Peer;
 
 constexpr int kMostEnvelopeBytes = 256 << 20;
 constexpr std::size_t kPieceBytes = std::size_t{1} << 20U;
