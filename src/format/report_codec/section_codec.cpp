@@ -163,7 +163,7 @@ Bytes write_section(Section section, const Commit& commit, ByteView pieces) {
     without_changes.changes.clear();
     Bytes heading;
     Writer heading_out(heading);
-    write_commit(heading_out, without_changes);
+    write_heading(heading_out, without_changes);
     out.sized(heading);
   }
   out.raw(pieces);
@@ -243,10 +243,7 @@ SectionReader::SectionReader(Section section, ByteView body) : section_(section)
   if (section == kFirstSection) heading_ = in_.sized();
 }
 
-Commit SectionReader::heading() const {
-  Reader in(heading_);
-  return read_commit(in);
-}
+Commit SectionReader::heading() const { return read_heading(Reader(heading_)); }
 
 bool SectionReader::next(Piece& piece) {
   if (in_.done()) return false;

@@ -1,16 +1,55 @@
 #include "format/wire/schema_parts.h"
 
 #include <algorithm>
+#include <array>
+#include <nlohmann/json.hpp>
 #include <utility>
 
+#include "base/record/schema_json.h"
+
 namespace kestrel::wire {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+/// A terminal values nothing under a rule that it does not know. These change no total that it could give
+/// without them, so they air after the schema, where it passes over what it does not know.
+constexpr std::array kSkippableRules = {"identifiers", "chain", "status", "normal_status", "price_time"};
+
+/// Says whether there were any.
+bool move_skippable_rules(Json& from, Json& to) {
+  const std::size_t before = from.size();
+  for (const char* name : kSkippableRules) {
+    if (!from.contains(name)) continue;
+    to[name] = std::move(from[name]);
+    from.erase(name);
+  }
+  return from.size() != before;
+}
+
+void add_skippable_rules(std::string_view aired, Schema& schema) try {
+  Json skippable = parse_schema_object(aired);
+  Json rules = parse_schema_object(schema.valuation);
+  if (move_skippable_rules(skippable, rules)) schema.valuation = rules.dump();
+} catch (const InputError& error) {
+  throw FormatError(error.what());
+}
+
+}  // namespace
 
 SchemaPart whole_schema(const Schema& schema) {
   SchemaPart part{.version = schema.version};
   Writer out(part.bytes);
   Schema aired = schema;
-  for (Field& field : aired.fields) field.words.list = nullptr;
+  for (Field& field : aired.fields) {
+    field.words.list = nullptr;
+    field.follows.clear();  // Only servers set such times.
+  }
+  Json rules = Json::parse(schema.valuation, nullptr, false);
+  Json skippable;
+  if (move_skippable_rules(rules, skippable)) aired.valuation = rules.dump();
   write_schema(out, aired);
+  if (!skippable.empty()) out.text(skippable.dump());
   part.size = static_cast<std::uint32_t>(part.bytes.size());
   return part;
 }
@@ -31,6 +70,7 @@ std::optional<Schema> SchemaCollector::take(const SchemaPart& part) {
   if (!whole) return std::nullopt;
   Reader in(*whole);
   Schema schema = read_schema(in);
+  if (!in.done()) add_skippable_rules(in.text(), schema);
   if (schema.version != part.version) throw FormatError("a beacon carries another version's schema");
   return schema;
 }

@@ -5,7 +5,7 @@
 
 namespace kestrel::wire {
 
-/// A run of the bytes that write_schema gives. In one lineage, equal versions mean equal bytes.
+/// A run of the bytes in which a schema airs. In one lineage, equal versions mean equal bytes.
 struct SchemaPart {
   std::uint32_t version = 0;
   std::uint32_t size = 0;  ///< Of the whole schema.
