@@ -471,6 +471,16 @@ TEST_F(CheckTest, CountsRepairAgainstAllThatWasLost) {
   EXPECT_EQ(check()["violations"], 0);
 }
 
+TEST_F(CheckTest, CountsNoLaterLossAgainstARepairThatCameBeforeIt) {
+  air_repair(40.01, 0, 39);
+  air_repair(43.01, 0, 43);
+  terminal.insert(terminal.end(), {recording::Readable{at(39), 39}, recording::PacketsDropped{{40, 42}},
+                                   recording::Readable{at(43.1), 43}});
+  EXPECT_EQ(check()["violations"], 0);
+  terminal.emplace_back(recording::PacketsDropped{{kRepairPackets}});
+  expect_only("P5");
+}
+
 TEST_F(CheckTest, CatchesAnUnadmittedGapInTheOtherSectionAlone) {
   air_other_section_apart();
   answer_records(30.5, 30);

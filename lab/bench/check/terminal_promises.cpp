@@ -1,5 +1,7 @@
 #include "lab/bench/check/terminal_promises.h"
 
+#include <deque>
+
 namespace kestrel::lab::check {
 namespace {
 
@@ -140,6 +142,22 @@ class Judge {
     return std::min(answered, air_.tuned_in_at(life.steps.front().readable.at + kTimeToJoin, losses_));
   }
 
+  struct Hole {
+    std::uint64_t version = 0;
+    std::uint64_t bytes = 0;
+  };
+
+  /// When the first of `holes` could be filled. A sum must also make up for the others that aired before it.
+  [[nodiscard]] recording::Time repairable(const std::deque<Hole>& holes, std::uint32_t section) const {
+    recording::Time filled = recording::Time::max();
+    for (std::uint64_t bytes = 0; const Hole& hole : holes) {
+      if (filled < air_.first_seen(hole.version)) break;
+      bytes += hole.bytes;
+      filled = air_.repairable(holes.front().version, section, std::max<std::uint64_t>(bytes, 1), losses_);
+    }
+    return filled;
+  }
+
   /// A version after `before` of which a section came too late for this step, or too long after a later one.
   [[nodiscard]] std::optional<std::uint64_t> missed_in(std::uint32_t section, std::uint64_t before,
                                                        const recording::Readable& step) const {
@@ -149,18 +167,17 @@ class Judge {
     // another was missed.
     recording::Time heard_in_block = recording::Time::max();
     std::optional<std::uint32_t> block;
-    std::uint64_t lost_bytes = 0;
+    std::deque<Hole> holes;
     for (auto version = step.version; version > before; --version) {
       const AirRecord::Reception direct = air_.reception(version, section, losses_);
-      lost_bytes += direct.lost_bytes;
+      holes.push_front({version, direct.lost_bytes});
       if (!direct.vouchers || direct.vouchers->second != block)
         later_heard = std::min(later_heard, heard_in_block);
       const auto in_time = [&](recording::Time heard) {
         return heard <= step.at - delay_ && heard - slack <= later_heard;
       };
-      if (!in_time(direct.whole) &&
-          !in_time(air_.repairable(version, section, std::max<std::uint64_t>(lost_bytes, 1), losses_)))
-        return version;
+      if (!in_time(direct.whole) && !in_time(repairable(holes, section))) return version;
+      if (direct.lost_bytes == 0) holes.pop_front();
       // One that began in an earlier block ended in a later one than the reports before it.
       const bool in_one_block = direct.vouchers && direct.vouchers->first == direct.vouchers->second;
       heard_in_block = std::min(heard_in_block, direct.whole);

@@ -158,10 +158,10 @@ TEST(Tap, ReadsTheProductsStampsSlicesAndRepair) {
 
 /// What the tap records of these packets, of one kind.
 template <typename Event>
-std::vector<Event> tapped(const std::vector<Bytes>& packets) {
+std::vector<Event> tapped(const std::vector<Bytes>& packets, Duration apart = {}) {
   const os::ScratchFolder folder;
   Tap tap(folder.path() / "tap");
-  for (const Bytes& packet : packets) tap.hear(as_text(packet), recording::Time(1s));
+  for (recording::Time at(1s); const Bytes& packet : packets) tap.hear(as_text(packet), at += apart);
   tap.finish({});
   std::vector<Event> events;
   recording::read_events(folder.path() / "tap", [&](const Event& event) { events.push_back(event); });
@@ -221,43 +221,64 @@ TEST(Tap, ReadsTheProductsRowsAndGoesOnAfterAHole) {
               testing::AllOf(testing::Lt(kPages), testing::Ge(kPages - 4)));
 }
 
-TEST(Tap, CountsALostReportOnlyIfItsRepairReallySolves) {
-  constexpr std::size_t kRowBytes = 500;
-  const wire::StreamId stream{.epoch = 1, .row_bytes = kRowBytes};
-  wire::SealWriter encoder(1, wire::certify({}, 1, {}, 1), 1500);
-  const auto block_of = [&](const wire::Frame& frame) {
+/// Some small reports, of which the link loses the second, and one sum of them all.
+struct LostReport {
+  static constexpr std::size_t kRowBytes = 500;
+
+  explicit LostReport(Version versions) {
+    repair::StreamBuffer sent(kRowBytes, 0);
+    Bytes section{2, 98};  // Its coding, and the size of a heading that nothing follows.
+    section.resize(100, 7);
+    for (Version version = 1; version <= versions; ++version) {
+      const Bytes record = repair::make_record(version, section);
+      const auto size = static_cast<std::uint32_t>(record.size());
+      sent.write(sent.position_of(window.end), record);
+      const Bytes block = block_of(wire::ReportFrame{.stream = stream,
+                                                     .version = version,
+                                                     .offset = std::exchange(window.end, window.end + size),
+                                                     .size = size,
+                                                     .bytes = record});
+      if (version != 2) heard.push_back(block);
+    }
+    sum = repair::sum_rows(sent, {window, 0, {wire::Flow::kLongSums, 1}});
+  }
+
+  Bytes block_of(const wire::Frame& frame) {
     Bytes payload;
     wire::write_frame(payload, frame);
     return encoder.write({.epoch = 1}, payload).at(0);
-  };
-  repair::StreamBuffer sent(kRowBytes, 0);
-  wire::StreamOffset end = 0;
-  std::vector<Bytes> reports;
-  Bytes section{2, 98};  // Its coding, and the size of a heading that nothing follows.
-  section.resize(100, 7);
-  for (const Version version : {1, 2}) {
-    const Bytes record = repair::make_record(version, section);
-    const auto size = static_cast<std::uint32_t>(record.size());
-    sent.write(sent.position_of(end), record);
-    reports.push_back(block_of(wire::ReportFrame{.stream = stream,
-                                                 .version = version,
-                                                 .offset = std::exchange(end, end + size),
-                                                 .size = size,
-                                                 .bytes = record}));
   }
-  const wire::RepairWindow window{.end = end, .classes = 1};
-  const auto repaired_with = [&](const Bytes& row) {
-    const wire::RepairFrame frame{.stream = stream,
-                                  .windows = {window, window},
-                                  .long_sums = {.packets = {{kFirstSection, 0, wire::short_digest_of(row)}}}};
-    return tapped<recording::ReportRepaired>(
-        {reports[0], block_of(frame), wire::write_packet({{wire::Flow::kLongSums, 1}, row})});
-  };
-  Bytes row = repair::sum_rows(sent, {window, 0, {wire::Flow::kLongSums, 1}});
-  EXPECT_THAT(repaired_with(row),
-              testing::ElementsAre(testing::Field(&recording::ReportRepaired::version, 2)));
-  ++row[150];
-  EXPECT_THAT(repaired_with(row), testing::IsEmpty());
+
+  std::vector<recording::ReportRepaired> repaired(Duration between_packets = {}) {
+    std::vector<Bytes> packets = heard;
+    packets.push_back(
+        block_of(wire::RepairFrame{.stream = stream,
+                                   .windows = {window, window},
+                                   .long_sums = {.packets = {{kFirstSection, 0, wire::short_digest_of(sum)}}}}));
+    packets.push_back(wire::write_packet({{wire::Flow::kLongSums, 1}, sum}));
+    return tapped<recording::ReportRepaired>(packets, between_packets);
+  }
+
+  wire::StreamId stream{.epoch = 1, .row_bytes = kRowBytes};
+  wire::SealWriter encoder{1, wire::certify({}, 1, {}, 1), 1500};
+  wire::RepairWindow window{.classes = 1};
+  std::vector<Bytes> heard;
+  Bytes sum;
+};
+
+TEST(Tap, CountsALostReportOnlyIfItsRepairReallySolves) {
+  LostReport lost(2);
+  EXPECT_THAT(lost.repaired(), testing::ElementsAre(testing::Field(&recording::ReportRepaired::version, 2)));
+  ++lost.sum[150];
+  EXPECT_THAT(lost.repaired(), testing::IsEmpty());
+}
+
+TEST(Tap, WaitsForALostReportAsLongAsTheMonitorsDo) {
+  const auto second = testing::Contains(testing::Field(&recording::ReportRepaired::version, 2));
+  LostReport lost(4);
+  EXPECT_THAT(lost.repaired(600ms), second);
+  ++lost.sum[150];
+  EXPECT_THAT(lost.repaired(600ms), testing::Not(second));
 }
 
 }  // namespace

@@ -9,7 +9,7 @@ void RepairSolver::take_block(std::string_view payload, std::uint8_t sender,
                               const recording::BlockAired& aired) {
   if (aired.lineage < lineage_) return;
   if (std::exchange(lineage_, aired.lineage) != aired.lineage) reports_ = {};
-  if (std::exchange(epoch_, aired.epoch) < aired.epoch) reports_.back() = {};
+  if (std::exchange(epoch_, aired.epoch) < aired.epoch) reports_[1] = {};
   // Any name will do that gives the sender's tag.
   const wire::Block block{.label = {.epoch = aired.epoch, .name = sender - aired.epoch},
                           .arrival = Instant(aired.at.time_since_epoch())};
@@ -46,7 +46,7 @@ void RepairSolver::take_reports(repair::ReportReceiver& reports, recording::Time
   for (const Section section : kSections) {
     repair::ReportStream& stream = reports.stream(section);
     const bool is_first = &reports == &reports_.front();
-    stream.give_up({.for_repair = kLongestRepairWindow}, now);
+    stream.give_up({.for_repair = kLongestRepairWindow, .replay_pending = &reports == &reports_.back()}, now);
     while (const std::optional<repair::StreamRecord> record = stream.next()) {
       const bool is_repeat = !is_first && record->version == reports_.front().stream(section).taken();
       if (repaired && !is_repeat)

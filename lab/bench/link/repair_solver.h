@@ -25,8 +25,9 @@ class RepairSolver {
   recording::EventWriter& log_;
   std::uint64_t lineage_ = 0;
   std::uint32_t epoch_ = 0;
-  /// The second starts afresh with each epoch, so it takes a replay of what the first has given up.
-  std::array<repair::ReportReceiver, 2> reports_;
+  /// The second starts afresh with each epoch, so it takes a replay of what the first has given up. The third
+  /// waits at a hole as the monitors do, and so adds up the rows and sums of every try.
+  std::array<repair::ReportReceiver, 3> reports_;
 };
 
 }  // namespace kestrel::lab::link

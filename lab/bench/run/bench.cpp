@@ -172,6 +172,11 @@ check::Result run_bench(BenchSettings settings) {
   result["lab"]["preparing_s"] = seconds(preparing);
   result["lab"]["verdict_after_s"] = seconds(recording::now() - start) - result["run_s"].get<double>();
   add_notes(result, asking, notes);
+  if (result["violations"] != 0 && settings.keep.empty()) {
+    const std::string kept = scratch.path().string() + "-failed";
+    std::filesystem::rename(scratch.path(), kept);
+    notes.push_back("the recording and the logs are in " + kept);
+  }
   result["notes"] = notes;
   return result;
 }
