@@ -67,16 +67,16 @@ std::size_t Layout::index_of(std::string_view name) const {
   return found->second;
 }
 
+std::int64_t Layout::digits(std::size_t field, std::string_view spelling) const {
+  if (const auto number = scaled_number(spelling, scale_of(field))) return *number;
+  throw InputError(fmt::format("'{}' is not a number that fits '{}'", spelling, name_of(field)));
+}
+
 Digest Layout::digest(std::size_t field, std::string_view spelling) const {
   if (spelling.empty()) return kNoValue;
   const Field& described = fields_[field];
   if (described.kind == Kind::kText) return digest_text(spelling);
-  if (described.kind == Kind::kNumber) {
-    if (const auto digits = scaled_number(spelling, described.scale)) {
-      return digest_number(*digits, described.scale);
-    }
-    throw InputError(fmt::format("'{}' is not a number that fits '{}'", spelling, described.name));
-  }
+  if (described.kind == Kind::kNumber) return digest_number(digits(field, spelling), described.scale);
   std::string bytes;
   bytes.reserve(spelling.size() / 2);
   try {

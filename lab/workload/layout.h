@@ -24,6 +24,9 @@ class Layout {
 
   /// Of a value as the workload spells it. Throws InputError if the field's type cannot hold it.
   [[nodiscard]] Digest digest(std::size_t field, std::string_view spelling) const;
+  /// Of a number: its value times 10^scale_of(field). Throws InputError likewise.
+  [[nodiscard]] std::int64_t digits(std::size_t field, std::string_view spelling) const;
+  [[nodiscard]] unsigned scale_of(std::size_t field) const { return fields_[field].scale; }
 
  private:
   enum class Kind : std::uint8_t { kNumber, kText, kBytes };

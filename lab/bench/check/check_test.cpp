@@ -1,9 +1,11 @@
 // A small run is written out by hand. It passes as it is, and each test plants one fault in it.
 #include "lab/bench/check/check.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "base/os/scratch_folder.h"
+#include "lab/workload/valuation.h"
 
 namespace kestrel::lab::check {
 namespace {
@@ -289,6 +291,63 @@ TEST_F(CheckTest, CountsPinsByTheirRouteAndAbortsByTheirCause) {
   EXPECT_EQ(result["pins"]["aborts"]["no_old_versions"], 2);
   EXPECT_EQ(result["pins"]["finished"]["history"], 1);
   EXPECT_EQ(result["pins"]["from_history_after_a_whole_cycle"], 0);
+}
+
+class ValuationTest : public CheckTest {
+ protected:
+  ValuationTest() {
+    write("valuation.json", R"({"price": ["bid"], "default_currency": "USD"})");
+    plan.emplace_back(recording::Portfolio{.id = 2, .keys = {"A", "B"}, .fields = {kBid}, .valued = true});
+  }
+
+  static std::int64_t cents(std::string_view key, std::int64_t price) {
+    return workload::quantity_of(workload::digest_text(key)) * price;
+  }
+  static workload::Digest dollars(std::int64_t cents) {
+    return workload::digest_worth(workload::digest_text("USD"),
+                                  fmt::format("{:.2f}", static_cast<double>(cents) / 100));
+  }
+  void value(double second, const std::vector<workload::Digest>& lines_and_total, bool partial = false) {
+    answer(ask(second - 0.25, 2), second, static_cast<std::uint64_t>(second), lines_and_total);
+    std::get<recording::Answered>(terminal.back()).partial = partial;
+  }
+
+  const std::int64_t a = cents("A", 110);
+  const std::int64_t b = cents("B", 210);
+};
+
+TEST_F(ValuationTest, PassesRightTotalsAndCountsThoseThatAreNeedlesslyPartial) {
+  value(71.5, {dollars(a), dollars(b), dollars(a + b)});
+  value(72.5, {dollars(a), dollars(b), dollars(a + b)}, true);
+  value(81.5, {dollars(a), workload::kNoValue, dollars(a)}, true);
+  const Result result = check();
+  EXPECT_EQ(result["violations"], 0) << result;
+  EXPECT_EQ(result["valuations"], (Result{{"checked", 3}, {"needlessly_partial", 1}}));
+  EXPECT_EQ(result["wait_s"]["new_valuation"]["count"], 3);
+}
+
+TEST_F(ValuationTest, LetsOnlyAPartialTotalDoubtALine) {
+  value(71.5, {dollars(a), workload::kNoValue, dollars(a)}, true);
+  std::get<recording::Answered>(terminal.back()).unvalued = {1};
+  EXPECT_EQ(check()["violations"], 0);
+  EXPECT_EQ(check()["valuations"]["needlessly_partial"], 1);
+  std::get<recording::Answered>(terminal.back()).partial = false;
+  expect_only("P2");
+}
+
+TEST_F(ValuationTest, CatchesALineOfAnotherVersion) {
+  value(71.5, {dollars(a), dollars(cents("B", 200)), dollars(a + cents("B", 200))});
+  expect_only("P2");
+}
+
+TEST_F(ValuationTest, CatchesATotalThatIsOutByACent) {
+  value(71.5, {dollars(a), dollars(b), dollars(a + b + 1)});
+  expect_only("P2");
+}
+
+TEST_F(ValuationTest, CatchesACompleteTotalThatLacksALine) {
+  value(81.5, {dollars(a), workload::kNoValue, dollars(a)});
+  expect_only("P2");
 }
 
 TEST_F(CheckTest, CatchesAMixedSnapshot) {

@@ -5,9 +5,11 @@
 namespace kestrel::lab::check {
 
 Model::Model(const std::filesystem::path& workload, const workload::Layout& layout,
-             std::span<const workload::Digest> keys, const std::set<std::size_t>& followed)
-    : layout_(layout), columns_(layout.field_count()), key_columns_(columns_) {
+             std::span<const workload::Digest> keys, const std::set<std::size_t>& followed,
+             std::span<const std::size_t> numbers)
+    : layout_(layout), columns_(layout.field_count()), key_columns_(columns_), number_columns_(columns_) {
   for (const std::size_t field : followed) key_columns_.at(field) = static_cast<std::uint32_t>(columns_++);
+  for (const std::size_t field : numbers) number_columns_.at(field) = static_cast<std::uint32_t>(columns_++);
   for (const workload::Digest key : keys) rows_.try_emplace(key, rows_.size());
   cells_.resize(rows_.size() * columns_);
   std::vector<std::size_t> fields;
@@ -35,6 +37,9 @@ void Model::add_change(std::vector<Change>& changes, std::uint32_t row, std::siz
   if (key_columns_[field] != 0)
     changes.push_back(
         {row, key_columns_[field], spelling.empty() ? workload::kNoValue : workload::digest_text(spelling)});
+  if (number_columns_[field] != 0 && !spelling.empty())
+    changes.push_back(
+        {row, number_columns_[field], static_cast<workload::Digest>(layout_.digits(field, spelling))});
 }
 
 std::vector<Model::Change> Model::changes_in(const workload::UpdateBatch& batch) const {

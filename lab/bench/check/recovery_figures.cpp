@@ -7,7 +7,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::array<const char*, recording::kProbeKinds> kProbeNames = {"prices", "records", "watched"};
+constexpr std::array<const char*, recording::kProbeKinds> kProbeNames = {"prices", "records", "watched",
+                                                                         "valuation"};
 constexpr std::array<Duration, 9> kGapLengths = {200ms, 500ms, 1s, 3s, 5s, 10s, 15s, 30s, 120s};
 /// A silence runs from one packet to another, so it is a little longer than the fade that made it.
 constexpr Duration kSilenceSlack = 100ms;

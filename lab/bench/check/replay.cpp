@@ -23,7 +23,7 @@ Replay::Replay(const std::filesystem::path& workload, const workload::Layout& la
     const Model leaders(workload, layout, questions.leading_keys, questions.followed);
     std::ranges::copy(followed_keys(leaders, questions), std::back_inserter(questions.keys));
   }
-  model_.emplace(workload, layout, questions.keys, questions.followed);
+  model_.emplace(workload, layout, questions.keys, questions.followed, questions.numbers);
 }
 
 std::vector<workload::Digest> Replay::followed_keys(const Model& leaders, const Questions& questions) const {

@@ -14,6 +14,7 @@ struct Questions {
   std::vector<workload::Digest> keys;
   std::vector<workload::Digest> leading_keys;  ///< Those whose `followed` fields name further keys.
   std::set<std::size_t> followed;
+  std::vector<std::size_t> numbers;  ///< The fields that valuations multiply.
 };
 
 class Replay {

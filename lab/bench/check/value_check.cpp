@@ -4,6 +4,7 @@
 
 #include "lab/bench/check/replay.h"
 #include "lab/bench/check/right_answer.h"
+#include "lab/bench/check/right_valuation.h"
 
 namespace kestrel::lab::check {
 namespace {
@@ -57,12 +58,26 @@ void ValueCheck::run(const std::filesystem::path& workload, const workload::Upda
   for (const PublishingRecord::Receipt& receipt : publishing.receipts())
     commits.push_back({receipt.line, receipt.version});
   const workload::Layout layout(workload);
+  const std::optional<workload::ValuationRules> rules = workload::read_valuation_rules(workload, layout);
+  if (rules) questions.numbers = rules->numbers();
   Replay replay(workload, layout, updates, std::move(commits), std::move(questions));
   std::ranges::sort(claims_, {}, [](const Claim& claim) { return claim.answer.version; });
   for (const auto& [terminal, answer] : claims_) {
     if (!publishing.accounts_for(answer.version)) break;
     const PlannedPortfolio& portfolio = portfolios_[terminal].at(answer.ask.portfolio);
-    const recording::Answered right = right_answer(replay.at(answer.version), portfolio, answer.step);
+    const Model& model = replay.at(answer.version);
+    const bool is_valuation = portfolio.shape.valued && answer.step == recording::Step::kWhole;
+    const recording::Answered right =
+        is_valuation ? right_valuation(model, rules.value(), portfolio.keys, answer.unvalued)
+                     : right_answer(model, portfolio, answer.step);
+    valuations_checked_ += is_valuation ? 1 : 0;
+    needlessly_partial_ += answer.partial && !right.partial ? 1 : 0;
+    if (!answer.partial && (right.partial || !answer.unvalued.empty())) {
+      findings.broke(
+          Promise::kOneVersion, answer.at,
+          fmt::format("terminal {} called portfolio {} complete at version {}, where a line has no value",
+                      terminal, answer.ask.portfolio, answer.version));
+    }
     ++answers_checked_;
     records_checked_ += right.hints.size();
     if (right.digest == answer.digest) continue;
@@ -74,6 +89,8 @@ void ValueCheck::run(const std::filesystem::path& workload, const workload::Upda
 void ValueCheck::describe(Result& result) const {
   result["answers_checked"] = answers_checked_;
   result["records_checked"] = records_checked_;
+  if (valuations_checked_ > 0)
+    result["valuations"] = {{"checked", valuations_checked_}, {"needlessly_partial", needlessly_partial_}};
   result["answers_unchecked"] = claims_.size() - answers_checked_;
 }
 

@@ -27,6 +27,8 @@ class ValueCheck {
   std::vector<Claim> claims_;
   std::uint64_t answers_checked_ = 0;
   std::uint64_t records_checked_ = 0;
+  std::uint64_t valuations_checked_ = 0;
+  std::uint64_t needlessly_partial_ = 0;
 };
 
 }  // namespace kestrel::lab::check

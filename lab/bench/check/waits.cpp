@@ -6,11 +6,11 @@ std::string kind_of(const recording::Ask& ask, const recording::Portfolio& portf
                     bool repeat) {
   if (ask.purpose == recording::Purpose::kPinned) return "pinned";
   if (ask.purpose == recording::Purpose::kPowerOnWatchlist) return "power_on_watchlist";
-  if (ask.purpose == recording::Purpose::kPowerOn)
-    return portfolio.prices ? "power_on_prices" : "power_on_records";
+  const std::string grade = portfolio.valued ? "valuation" : portfolio.prices ? "prices" : "records";
+  if (ask.purpose == recording::Purpose::kPowerOn) return "power_on_" + grade;
   if (!tuned_in) return "tuning_in";
   if (repeat && portfolio.standing) return "watched";
-  return portfolio.prices ? "new_prices" : "new_records";
+  return "new_" + grade;
 }
 
 Wait wait_of(std::span<const recording::Answered* const> steps, recording::Time due,
@@ -46,8 +46,8 @@ void Waits::describe(Result& result) const {
   const auto find = [](const std::map<std::string, Histogram>& waits, const char* kind) {
     return waits.contains(kind) ? waits.at(kind) : Histogram();
   };
-  for (const char* kind :
-       {"all", "watched", "new_prices", "new_records", "power_on_prices", "power_on_records", "pinned"}) {
+  for (const char* kind : {"all", "watched", "new_valuation", "new_prices", "new_records",
+                           "power_on_valuation", "power_on_prices", "power_on_records", "pinned"}) {
     result["wait_s"][kind] = find(whole_, kind).summary(kUnit);
     result["listening_wait_s"][kind] = find(listening_, kind).summary(kUnit, {50, 90, 95, 99});
   }

@@ -1,7 +1,7 @@
 // Puts one planned read to the terminal library, and records the answer. May be used from many threads.
 #pragma once
 
-#include "kestrel/terminal.h"
+#include "kestrel/valuation.h"
 #include "lab/bench/desk/lab_time.h"
 #include "lab/bench/recording/event_log.h"
 #include "lab/workload/layout.h"
@@ -13,6 +13,7 @@ struct Holding {
   recording::Portfolio portfolio;  ///< Its keys have moved to the request.
   Request request;
   std::optional<Watch> watch;
+  std::string file;  ///< The text of a holdings file, if it is valued.
 };
 
 class Asker {
@@ -28,11 +29,14 @@ class Asker {
 
  private:
   void read_current(const Holding& holding, const recording::Ask& ask, const Wait& wait) const;
+  void value(const Holding& holding, const recording::Ask& ask, const Wait& wait) const;
   /// Gives the time taken.
   [[nodiscard]] Duration pause_between_steps(const recording::Ask& ask) const;
   void read_pinned(const Holding& holding, const recording::Ask& ask, const Wait& wait) const;
   void add_records(recording::Answered& answered, const Answer& answer) const;
-  void record(recording::Answered& answered, const Answer& answer) const;
+  static void add_records(recording::Answered& answered, const PortfolioValue& value);
+  /// Of an Answer or a PortfolioValue.
+  void record(recording::Answered& answered, const auto& answer) const;
   [[nodiscard]] Request followers(const Holding& holding, const Answer& answer) const;
 
   Terminal& terminal_;

@@ -251,10 +251,10 @@ struct LostReport {
 
   std::vector<recording::ReportRepaired> repaired(Duration between_packets = {}) {
     std::vector<Bytes> packets = heard;
-    packets.push_back(
-        block_of(wire::RepairFrame{.stream = stream,
-                                   .windows = {window, window},
-                                   .long_sums = {.packets = {{kFirstSection, 0, wire::short_digest_of(sum)}}}}));
+    packets.push_back(block_of(
+        wire::RepairFrame{.stream = stream,
+                          .windows = {window, window},
+                          .long_sums = {.packets = {{kFirstSection, 0, wire::short_digest_of(sum)}}}}));
     packets.push_back(wire::write_packet({{wire::Flow::kLongSums, 1}, sum}));
     return tapped<recording::ReportRepaired>(packets, between_packets);
   }

@@ -9,7 +9,7 @@
 namespace kestrel::lab::recording {
 namespace {
 
-constexpr std::string_view kHeading = "kestrel-lab events 4\n";
+constexpr std::string_view kHeading = "kestrel-lab events 5\n";
 constexpr std::size_t kBufferBytes = std::size_t{32} * 1024;
 
 template <typename Item>

@@ -44,8 +44,8 @@ struct PowerOn {
   Duration at{};
 };
 /// What is read again whenever a gap opens, to time the recovery.
-enum class ProbeKind : std::uint8_t { kPrices, kRecords, kWatched };
-inline constexpr std::size_t kProbeKinds = 3;
+enum class ProbeKind : std::uint8_t { kPrices, kRecords, kWatched, kValuation };
+inline constexpr std::size_t kProbeKinds = 4;
 struct Portfolio {
   std::uint32_t id = 0;
   std::vector<std::string> keys;
@@ -55,9 +55,11 @@ struct Portfolio {
   bool standing = false;
   bool follows = false;
   std::uint32_t followed_field = 0;
+  bool valued = false;  ///< It is valued as a holdings file, and `fields` are what its total needs.
 
   [[nodiscard]] std::optional<ProbeKind> probe_kind() const {
     if (standing) return ProbeKind::kWatched;
+    if (valued) return ProbeKind::kValuation;
     if (follows || (!prices && !whole)) return std::nullopt;
     return prices ? ProbeKind::kPrices : ProbeKind::kRecords;
   }
@@ -100,6 +102,9 @@ struct Answered {
   std::string hints;            ///< One byte of each record's digest, to name the keys that are wrong.
   Duration paused{};            ///< By the bench itself, over all tries.
   std::uint8_t route = 0;       ///< As the library numbers them.
+  /// These two are of a valuation, whose records are its lines, and then all its totals as one.
+  bool partial = false;
+  std::vector<std::uint32_t> unvalued;  ///< The lines that it gave no value, in order.
 
   void add(workload::Digest record) {
     digest = workload::combine(record, digest);

@@ -111,6 +111,7 @@ Duration write_plans(const std::filesystem::path& workload, const RunFolder& run
                      const PlanSettings& settings) {
   const workload::LinkProfile link = workload::read_link_profile(workload);
   const workload::Layout layout(workload);
+  const std::optional<workload::ValuationRules> rules = workload::read_valuation_rules(workload, layout);
   const Duration asking = asking_time(workload, settings.asking);
   Plans plans = start_plans(run, link, {settings.terminals, asking, settings.late_share});
   add_watchlists(plans, workload, link);
@@ -126,7 +127,10 @@ Duration write_plans(const std::filesystem::path& workload, const RunFolder& run
     if (found == plans.end()) return;
     TerminalPlan& plan = found->second;
     if (due < plan.power_on() || (due >= asking && !plan.awaits_first_read())) return;
-    const bool first = plan.add_read(read_portfolio(line, layout), due);
+    Portfolio portfolio = read_portfolio(line, layout);
+    if (rules && (!portfolio.standing || plan.awaits_first_read()))
+      portfolio = valuation_of(std::move(portfolio.keys), *rules, layout);
+    const bool first = plan.add_read(std::move(portfolio), due);
     if (first && ++first_reads % settings.pin_one_in == settings.pin_one_in / 2) plan.pin_last(pause(random));
   };
   const auto awaits_first_read = [](const auto& entry) { return entry.second.awaits_first_read(); };

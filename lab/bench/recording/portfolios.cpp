@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 
 #include "lab/workload/csv_rows.h"
 
@@ -16,6 +17,11 @@ Portfolio whole_records(const workload::Layout& layout) {
   Portfolio portfolio{.fields = std::vector<std::uint32_t>(layout.field_count()), .whole = true};
   std::iota(portfolio.fields.begin(), portfolio.fields.end(), 0);
   return portfolio;
+}
+
+bool is_of_prices(const Portfolio& portfolio, const workload::Layout& layout) {
+  return std::ranges::all_of(portfolio.fields,
+                             [&](std::size_t field) { return layout.in_first_group(field); });
 }
 
 }  // namespace
@@ -35,8 +41,7 @@ Portfolio read_portfolio(workload::Json line, const workload::Layout& layout) {
   for (const workload::Json key : workload::list_at(line, "symbols")) portfolio.keys.emplace_back(key);
   const auto watch = workload::member(line, "watch");
   portfolio.standing = watch && static_cast<bool>(*watch);
-  portfolio.prices =
-      std::ranges::all_of(portfolio.fields, [&](std::size_t field) { return layout.in_first_group(field); });
+  portfolio.prices = is_of_prices(portfolio, layout);
   return portfolio;
 }
 
@@ -51,6 +56,17 @@ Portfolio watchlist_among(const std::vector<std::string>& keys, const workload::
   Portfolio watchlist = whole_records(layout);
   std::ranges::sample(keys, std::back_inserter(watchlist.keys), kWatchlistKeys, random);
   return watchlist;
+}
+
+Portfolio valuation_of(std::vector<std::string> keys, const workload::ValuationRules& rules,
+                       const workload::Layout& layout) {
+  std::set<std::string> seen;
+  std::erase_if(keys, [&](const std::string& key) { return !seen.insert(key).second; });
+  Portfolio portfolio{.keys = std::move(keys), .valued = true};
+  std::ranges::copy(rules.numbers(), std::back_inserter(portfolio.fields));
+  if (rules.currency) portfolio.fields.push_back(*rules.currency);
+  portfolio.prices = is_of_prices(portfolio, layout);
+  return portfolio;
 }
 
 }  // namespace kestrel::lab::recording

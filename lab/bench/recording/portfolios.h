@@ -7,6 +7,7 @@
 #include "lab/workload/json_file.h"
 #include "lab/workload/layout.h"
 #include "lab/workload/link_profile.h"
+#include "lab/workload/valuation.h"
 
 namespace kestrel::lab::recording {
 
@@ -19,5 +20,9 @@ std::vector<std::string> hottest_keys(const std::filesystem::path& workload,
 /// A hundred whole records.
 Portfolio watchlist_among(const std::vector<std::string>& keys, const workload::Layout& layout,
                           std::mt19937_64& random);
+
+/// Holds each of the keys once.
+Portfolio valuation_of(std::vector<std::string> keys, const workload::ValuationRules& rules,
+                       const workload::Layout& layout);
 
 }  // namespace kestrel::lab::recording

@@ -7,6 +7,7 @@
 
 #include "base/os/file.h"
 #include "lab/bench/recording/process_usage.h"
+#include "lab/workload/valuation.h"
 
 namespace kestrel::lab::bench {
 namespace {
@@ -26,14 +27,19 @@ void point_terminals_at_downlink(const std::filesystem::path& file, Duration del
   std::ofstream(file) << settings << '\n';
 }
 
-/// Gives the file.
-std::filesystem::path write_schema_with_channels(const std::filesystem::path& workload,
-                                                 const ChannelTable& table, std::filesystem::path file) {
-  auto schema = nlohmann::ordered_json::parse(std::ifstream(workload / "schema.json"));
-  nlohmann::ordered_json& channels = schema["channels"] = nullptr;
-  for (const std::string& name : table.names) channels.push_back({{"name", name}});
-  channels[kRestChannel]["prefixes"].push_back("");
-  for (const KeyRoute& route : table.routes) channels[route.channel]["prefixes"].push_back(route.prefix);
+/// The workload's schema, with its channels and its rules of valuation. Gives the file.
+std::filesystem::path write_whole_schema(const std::filesystem::path& workload, const ChannelTable& table,
+                                         std::filesystem::path file) {
+  using Json = nlohmann::ordered_json;
+  Json schema = Json::parse(std::ifstream(workload / "schema.json"));
+  if (const std::filesystem::path rules = workload::valuation_file(workload); exists(rules))
+    schema["valuation"] = Json::parse(std::ifstream(rules));
+  if (table.count() > 1) {
+    Json& channels = schema["channels"] = nullptr;
+    for (const std::string& name : table.names) channels.push_back({{"name", name}});
+    channels[kRestChannel]["prefixes"].push_back("");
+    for (const KeyRoute& route : table.routes) channels[route.channel]["prefixes"].push_back(route.prefix);
+  }
   std::ofstream(file) << schema;
   return file;
 }
@@ -72,16 +78,14 @@ Servers::Servers(const std::filesystem::path& workload, const workload::LinkProf
   option("--rate", link.rate_bits_per_second);
   option("--max-packet-bytes", link.max_packet_bytes);
   option("--cache-bytes", link.terminal_cache_bytes);
-  std::filesystem::path schema = workload / "schema.json";
   if (link.channels.count() > 1) {
-    schema = write_schema_with_channels(workload, link.channels, folder_.parent_path() / "schema.json");
     for (const workload::TerminalGroup& group : link.groups)
       option(
           "--terminal",
           fmt::format("{}={}", fmt::join(group.channels.empty() ? link.channels.names : group.channels, ","),
                       group.cache_bytes));
   }
-  create(schema, options, saved);
+  create(write_whole_schema(workload, link.channels, folder_.parent_path() / "schema.json"), options, saved);
   point_terminals_at_downlink(
       terminal_file(), link.delay + std::ranges::min(std::span(link.skews).first(link.channels.count())));
 }

@@ -21,6 +21,7 @@ struct Options {
   std::optional<std::string> weather;
   std::optional<double> loss;
   bool updates_file = false;
+  bool valuations = false;
 };
 
 void run(const Options& options) {
@@ -35,6 +36,7 @@ void run(const Options& options) {
   if (options.weather) scenario.weather = weathers().at(*options.weather);
   scenario.loss = options.loss.value_or(scenario.loss);
   scenario.updates_file = options.updates_file;
+  if (options.valuations) write_valuation_rules(scenario, options.folder);
   write_workload(scenario, options.folder);
 }
 
@@ -60,6 +62,8 @@ void add_commands(CLI::App& app) {
   command.add_option("--loss", options->loss, "The share of packets lost outside fades (default 0.01)")
       ->check(CLI::Range(0.0, 1.0));
   command.add_flag("--updates-file", options->updates_file, "Write updates.jsonl for `consolidated` too");
+  command.add_flag("--valuations", options->valuations,
+                   "Have the bench value each portfolio that is not standing");
   command.add_option("--seed", options->seed, "Equal seeds give equal files");
   command.callback([options] { run(*options); });
 }

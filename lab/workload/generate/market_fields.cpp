@@ -85,10 +85,8 @@ void add_member(std::string& object, std::size_t field, std::string_view cell) {
 }  // namespace
 
 void write_market_schema(TextFile& out) {
-  constexpr std::string_view kValuation =
-      R"({"price": ["last", "bid"], "currency": "currency", "multiplier": "multiplier", "name": "name"})";
   out.print(R"({{"key": "symbol", "groups": [[{},"currency","multiplier"]],)", kPriceFields);
-  out.print("\n\"valuation\": {},\n\"fields\": [", kValuation);
+  out.print("\n\"valuation\": {},\n\"fields\": [", kMarketValuation);
   for (const char* comma = ""; const FieldLayout& field : kFields) {
     out.print("{}\n  {{\"name\": \"{}\", \"type\": \"{}\", {}\"width\": {}}}", std::exchange(comma, ","),
               field.name, field.type, field.type == "decimal" ? "\"scale\": 4, " : "", field.width);

@@ -8,6 +8,9 @@ namespace kestrel::lab::generate {
 
 inline constexpr std::string_view kPriceFields = R"("bid","ask","last")";
 
+inline constexpr std::string_view kMarketValuation =
+    R"({"price": ["last", "bid"], "currency": "currency", "multiplier": "multiplier", "name": "name"})";
+
 void write_market_schema(TextFile& out);
 std::string csv_header();
 std::string csv_row(const Universe& universe, std::size_t index);

@@ -5,11 +5,13 @@
 #include "lab/workload/generate/hostile.h"
 #include "lab/workload/generate/link.h"
 #include "lab/workload/generate/market.h"
+#include "lab/workload/generate/market_fields.h"
 #include "lab/workload/generate/reads.h"
 #include "lab/workload/generate/registry.h"
 #include "lab/workload/generate/sealed.h"
 #include "lab/workload/generate/vault.h"
 #include "lab/workload/generate/wide.h"
+#include "lab/workload/valuation.h"
 
 namespace kestrel::lab::generate {
 namespace {
@@ -30,6 +32,23 @@ std::unique_ptr<Source> source_of(const Scenario& scenario) {
       return sealed_source(scenario);
     default:
       return market_source(scenario);
+  }
+}
+
+std::string_view valuation_rules_of(Dataset dataset) {
+  switch (dataset) {
+    case Dataset::kWide:
+      return R"({"price": ["traded", "buy"], "name": "title", "default_currency": "EUR", "default_multiplier": 1})";
+    case Dataset::kRegistry:
+      return R"({"price": ["staff"], "name": "name", "default_currency": "EUR", "default_multiplier": 1})";
+    case Dataset::kBrief:
+      return R"({"price": ["last", "bid"], "name": "detail_1", "default_currency": "USD", "default_multiplier": 1})";
+    case Dataset::kHostile:
+    case Dataset::kVault:
+    case Dataset::kSealed:
+      throw InputError("this workload has no prices to value");
+    default:
+      return kMarketValuation;
   }
 }
 
@@ -69,6 +88,11 @@ void write_workload(const Scenario& scenario, const std::filesystem::path& folde
   if (scenario.dataset == Dataset::kConsolidated) return write_consolidated(scenario, made(folder));
   WorkloadWriter(scenario, folder)
       .write_updates_until(std::chrono::seconds(scenario.seconds + scenario.tail_seconds));
+}
+
+void write_valuation_rules(const Scenario& scenario, const std::filesystem::path& folder) {
+  const std::string_view rules = valuation_rules_of(scenario.dataset);
+  write_text_file(workload::valuation_file(made(folder)), [&](TextFile& out) { out.print("{}\n", rules); });
 }
 
 }  // namespace kestrel::lab::generate

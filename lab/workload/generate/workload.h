@@ -29,5 +29,8 @@ class WorkloadWriter {
 
 /// Equal scenarios give equal files.
 void write_workload(const Scenario& scenario, const std::filesystem::path& folder);
+/// Adds the rules that have the bench value its first portfolios. Throws InputError for a market with no
+/// prices.
+void write_valuation_rules(const Scenario& scenario, const std::filesystem::path& folder);
 
 }  // namespace kestrel::lab::generate
