@@ -42,14 +42,20 @@ void BatchForwarder::abandon(const std::string& reason) {
   });
 }
 
+void BatchForwarder::veto(const std::string& reason) {
+  const std::scoped_lock lock(mutex_);
+  veto_ = reason;
+}
+
 void BatchForwarder::submit(std::uint64_t stream, Batch batch, InflightBatches::Done done, Instant now,
                             const publishers::ClosedTest& closed) {
   update([&](InflightBatches::Replies& replies) {
-    if (closed_.empty()) {
+    const std::string& reason = closed_.empty() ? veto_ : closed_;
+    if (reason.empty()) {
       inflight_.submit(stream, std::move(batch), std::move(done), now, replies, closed);
     } else {
       replies.emplace_back(std::move(done),
-                           sequencer::refusal(publishers::Receipt::Status::kTryAgain, closed_));
+                           sequencer::refusal(publishers::Receipt::Status::kTryAgain, reason));
     }
   });
   request_wakeup_.notify();

@@ -25,6 +25,8 @@ class BatchForwarder {
   void close(const std::string& reason);
   /// Closes, and answers those already taken at once.
   void abandon(const std::string& reason);
+  /// Refuses new batches with `reason` even while it is open, until that is empty again.
+  void veto(const std::string& reason);
 
   void submit(std::uint64_t stream, Batch batch, InflightBatches::Done done, Instant now,
               const publishers::ClosedTest& closed);
@@ -72,6 +74,7 @@ class BatchForwarder {
   InflightBatches inflight_;
 
   std::string closed_ = "the server is starting";
+  std::string veto_;
   Counters counters_;
   Instant expired_;
   std::optional<sequencer::ForwardRequest> undelivered_;

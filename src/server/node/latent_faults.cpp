@@ -145,4 +145,9 @@ std::vector<std::string> LatentFaults::list() const {
   return faults;
 }
 
+bool LatentFaults::has_outdated_list() const {
+  const std::scoped_lock lock(mutex_);
+  return !faults_[kServers].empty();
+}
+
 }  // namespace kestrel::node

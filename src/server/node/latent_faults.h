@@ -21,6 +21,8 @@ class LatentFaults {
 
   /// Each is to follow the server's name in a sentence. Safe to call from any thread.
   [[nodiscard]] std::vector<std::string> list() const;
+  /// Whether one of them is that another server has a later list than the log's. Likewise safe.
+  [[nodiscard]] bool has_outdated_list() const;
 
  private:
   enum Kind : std::uint8_t { kKeyFile, kDataFolder, kDeafness, kPublishers, kServers, kKinds };

@@ -29,6 +29,9 @@ constexpr Duration kLongestHandover = std::chrono::seconds(3);
 constexpr Duration kLongestFlush = std::chrono::seconds(1);
 /// For the command that asked this server to leave, which may have been interrupted.
 constexpr Duration kLongestChange = std::chrono::seconds(20);
+constexpr Duration kListLookInterval = std::chrono::milliseconds(500);
+/// In a report: the revision of the log's list of servers, if the server has heard of a later one.
+constexpr const char* kOutdatedRevision = "outdated_servers_revision";
 
 void wait_for(Duration most, const std::function<bool()>& done) {
   for (const Instant deadline = os::local_now() + most; !done() && os::local_now() < deadline;)
@@ -98,6 +101,7 @@ struct Server::Parts {
   status::Report report() {
     status::Report own = own_report(node, supervisor.describe(), resp_server.counters());
     own["latent_faults"] = latent_faults.list();
+    own.update(doubt_of_list());
     const std::shared_ptr<const Schema> schema = node.state_machine.schema();
     const std::scoped_lock lock(air_mutex);
     if (const auto name =
@@ -107,6 +111,26 @@ struct Server::Parts {
     own["shared_settings"] = settings::shared_settings_of(config, latest_air);
     own["planned_settings"] = planned_settings;
     return own;
+  }
+
+  status::Report doubt_of_list() const {
+    status::Report doubt = status::Report::object();
+    if (latent_faults.has_outdated_list()) doubt[kOutdatedRevision] = config.list().revision;
+    return doubt;
+  }
+
+  /// Servers that a restore has overlooked would lack the writes, and they may be a whole site. They call
+  /// only the servers on their own list, so any server's finding counts, unless that one has merely fallen
+  /// behind.
+  void mind_overlooked_servers(Instant now) {
+    if (now < next_list_look) return;
+    next_list_look = now + kListLookInterval;
+    const auto doubts_this_list = [revision = config.list().revision](const status::Report& each) {
+      return each.contains(kOutdatedRevision) && each.at(kOutdatedRevision) >= revision;
+    };
+    node.forwarder.veto(std::ranges::any_of(peer_reports.with(doubt_of_list()), doubts_this_list)
+                            ? "a server has a later list of servers than the log's"
+                            : "");
   }
 
   /// One that is cut off, if only from the broadcaster, or whose member has stopped, only holds writes up.
@@ -130,6 +154,7 @@ struct Server::Parts {
   std::mutex air_mutex;
   settings::AirConfig latest_air = config.air;  ///< As it was last read.
   settings::SharedSettings planned_settings;
+  Instant next_list_look;
   peers::FoldedLog resp_log;  ///< Apart from the warnings in the status, which anybody may read.
   os::Descriptor folder_lock = claim_folder(config.data_folder);
   cluster::Supervisor supervisor{supervisor_settings(config)};
@@ -156,6 +181,7 @@ void Server::check() {
   parts_->supervisor.note_aired(parts_->node.highest_air.last_version());
   parts_->latent_faults.look(os::local_now(),
                              !parts_->config.only_site_left && parts_->supervisor.has_heard_later_list());
+  parts_->mind_overlooked_servers(os::local_now());
 }
 
 std::vector<std::string> Server::reload(const settings::ServerConfig& config) {
