@@ -12,7 +12,7 @@ import signal
 import pytest
 import redis
 
-from harness import ROOT, Feed, wait_until
+from harness import ROOT, Feed, kestrel, wait_until
 from publisher_rig import admits, client, listed, publisher, silent_on_air
 from server_rig import send_batch
 
@@ -81,3 +81,41 @@ def test_a_backup_restored_on_old_settings_revives_nothing_that_the_disk_knows_t
         server.config.write_text(without_publishers(server.config.read_text()))
     feed.start()
     assert [admits(feed, stale, name) for name in ("desk", "removed", "forgotten")] == [True, False, False]
+
+
+def restore_of_quotes(feed):
+    """Gives the command, for settings that no longer list any publisher."""
+    for server in feed.servers:
+        server.config.write_text(without_publishers(server.config.read_text()))
+    backup, credential = feed.folder.parent / "feed.backup", feed.folder / "quotes.credential"
+    return "restore", "--config", feed.servers[0].config, backup, "--publishers", f"quotes={credential}"
+
+
+def test_an_old_backup_takes_a_deadline_from_the_one_disk_that_knows_it(feed):
+    feed.servers[2].config.write_text(feed.servers[0].config.read_text().replace('"s1"', '"s3"', 1))
+    known = listed(feed.start())["quotes"]["silence_deadline_ms"]
+    feed.kill()
+    for server in feed.servers[:2]:
+        shutil.rmtree(server.data)
+    restore = restore_of_quotes(feed)
+    feed.start_around(feed.servers[0])
+    kestrel(*restore, "--clear-air")
+    assert listed(feed.start())["quotes"]["silence_deadline_ms"] == known < 30_000
+
+
+def test_a_restore_asks_for_a_deadline_that_nothing_knows(feed):
+    for server in feed.servers:
+        shutil.rmtree(server.data)
+    restore = *restore_of_quotes(feed), "--clear-air"
+    feed.start_around(feed.servers[0])
+    for options, words in [
+        ((), "--deadlines quotes="),
+        (("--deadlines", "desk=default"), "--deadlines quotes="),
+        (("--deadlines", "quotes=3s"), "found '3s'"),
+        (("--deadlines", "quotes=99"), "found '99'"),
+        (("--deadlines", "quotes"), "found ''"),
+    ]:
+        refused = kestrel(*restore, *options, check=False)
+        assert refused.returncode == 1 and words in refused.stderr
+    kestrel(*restore, "--deadlines", "quotes=3000")
+    assert listed(feed.start())["quotes"]["silence_deadline_ms"] == 3000

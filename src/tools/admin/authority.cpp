@@ -14,9 +14,7 @@ std::string lines_about(const SettledPublishers& settled) {
                          : fmt::format("These publishers' {}: {}\n", fate, fmt::join(those, ", "));
   };
   return line("credentials stay good", settled.good) +
-         line("credentials are revoked, so they need new ones", settled.revoked) +
-         line("deadlines are in neither the backup nor the settings, so they have the default",
-              settled.with_default_deadline);
+         line("credentials are revoked, so they need new ones", settled.revoked);
 }
 
 /// Empty unless anybody could publish, though the feed may have had publishers.
@@ -86,7 +84,8 @@ SettledState settle_authority(const settings::ServerConfig& server, checkpoint::
   }
   if (!doubt.empty()) throw InputError(doubt);
   if (past == Past::kMayBeLost || past == Past::kWhole)
-    lines += lines_about(settle_credentials(server, restored.state.controls.publishers, word.publishers));
+    lines += lines_about(
+        settle_credentials(server, restored.state.controls.publishers, word.publishers, word.deadlines));
   follow_renames(state.loads, earlier_publishers, restored.state.controls.publishers);
   // Receipts from the old history must not answer retries in the new one.
   restored.state.retries = {};

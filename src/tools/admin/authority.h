@@ -13,7 +13,8 @@ struct OperatorsWord {
   std::filesystem::path root_file;
   peers::AirRank heard;  ///< By terminals. The key's serial is zero if it is not given.
   std::optional<std::vector<std::string>> publishers;
-  bool no_login = false;  ///< The feed has never had a publisher.
+  std::vector<std::string> deadlines;  ///< Each is NAME=MILLISECONDS, NAME=occasional or NAME=default.
+  bool no_login = false;               ///< The feed has never had a publisher.
   std::filesystem::path seat_list;
   bool lists_used_numbers = false;    ///< That list has every number that has had a seat.
   std::size_t confirmed_returns = 0;  ///< Of seats that have been cut off.

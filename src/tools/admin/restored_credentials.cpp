@@ -1,9 +1,12 @@
 #include "tools/admin/restored_credentials.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 
+#include "base/record/text.h"
 #include "server/sequencer/server_state.h"
 
 namespace kestrel::admin {
@@ -92,6 +95,35 @@ void keep_only(PublisherTable& table, const std::string& name, const publishers:
   table.give_credential(name, credential);
 }
 
+void give_deadline(publishers::Publisher& publisher, const std::string& deadline) {
+  publisher.occasional = deadline == "occasional";
+  publisher.silence_deadline.reset();
+  if (publisher.occasional || deadline == "default") return;
+  std::int64_t count = 0;
+  if (!absl::SimpleAtoi(deadline, &count) || count < publishers::kLeastDeadlineMs ||
+      count > publishers::kMostDeadlineMs) {
+    throw InputError(fmt::format(
+        "--deadlines: wanted {}= and then occasional, default or from {} to {} milliseconds, found {}",
+        publisher.name, publishers::kLeastDeadlineMs, publishers::kMostDeadlineMs, in_quotes(deadline)));
+  }
+  publisher.silence_deadline = std::chrono::milliseconds(count);
+}
+
+/// Under a longer deadline than its own, a dead publisher's prices would pass for live.
+void settle_deadlines(PublisherTable& table, std::set<std::string> unknown,
+                      const std::vector<std::string>& deadlines) {
+  for (const std::string& word : deadlines) {
+    const std::pair<std::string, std::string> given = absl::StrSplit(word, absl::MaxSplits('=', 1));
+    give_deadline(table.named(given.first), given.second);
+    unknown.erase(given.first);
+  }
+  if (unknown.empty()) return;
+  throw InputError(fmt::format(
+      "neither this state, nor any disk, nor these settings have the silence deadline of {}. Give each in "
+      "milliseconds, or as occasional or default, as in --deadlines {}=N",
+      fmt::join(unknown, ", "), fmt::join(unknown, "=N,")));
+}
+
 }  // namespace
 
 void keep_revocations(const Memory& present, Memory& backup) {
@@ -134,7 +166,8 @@ void keep_refusals(const Memory& present, Memory& backup) {
 }
 
 SettledPublishers settle_credentials(const settings::ServerConfig& server, PublisherTable& table,
-                                     const std::optional<std::vector<std::string>>& confirmed) {
+                                     const std::optional<std::vector<std::string>>& confirmed,
+                                     const std::vector<std::string>& deadlines) {
   const std::set<publishers::Fingerprint> revoked = table.revoked;
   const std::set<std::string> unlisted = unlisted_publishers(table, server);
   if (table.revision == 0) table = with_listed_publishers(table, server);
@@ -157,17 +190,17 @@ SettledPublishers settle_credentials(const settings::ServerConfig& server, Publi
     if (word.empty()) continue;
     const std::string name = word.substr(0, word.find('='));
     kept.insert(table.named(name).name);
-    if (unlisted.contains(name)) {
-      if (name == word) {
-        throw InputError(fmt::format(
-            "neither this state nor the settings have the credential of {0}: write {0}=FILE", name));
-      }
-      settled.with_default_deadline.push_back(name);
+    if (unlisted.contains(name) && name == word) {
+      throw InputError(fmt::format(
+          "neither this state nor the settings have the credential of {0}: write {0}=FILE", name));
     }
     if (name == word) continue;
     const std::string credential = settings::read_credential(word.substr(name.size() + 1));
     keep_only(table, name, publishers::hash_of(server.feed, credential), revoked);
   }
+  std::set<std::string> unknown = unlisted;
+  std::erase_if(unknown, [&](const std::string& name) { return !kept.contains(name); });
+  settle_deadlines(table, std::move(unknown), deadlines);
   for (const auto& [id, publisher] : table.rows) {
     if (!kept.contains(publisher.name)) table.revoke_credentials(publisher.name);
     if (publisher.removed()) settled.revoked.push_back(publisher.name);

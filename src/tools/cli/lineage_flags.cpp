@@ -40,6 +40,10 @@ void LineageFlags::declare(CLI::App& app) {
          "Those whose credentials are still good, or NAME=FILE for a changed one. The rest are removed")
       ->delimiter(',')
       ->allow_extra_args(false);
+  app.add_option("--deadlines", word_.deadlines,
+                 "NAME=MILLISECONDS, occasional or default, for publishers whose deadline nothing knows")
+      ->delimiter(',')
+      ->allow_extra_args(false);
   declare_word(app, word_);
 }
 
