@@ -1,6 +1,7 @@
 """`kestrel create`, `kestrel local`, and the messages for settings that are wrong."""
 
 import json
+import re
 import shutil
 import signal
 import stat
@@ -9,6 +10,7 @@ import subprocess
 import pytest
 
 from harness import DEADLINE_S, KESTREL, SCHEMA, kestrel, wait_until
+from rig.feed import Feed
 
 
 @pytest.fixture
@@ -61,7 +63,7 @@ def test_a_feed_that_only_sends_unicast_is_told_where_its_air_must_come_back(cre
 
 
 def test_off_loopback_there_is_tls_and_a_credential_and_secrets_are_private(create, tmp_path):
-    assert create("--hosts", "192.0.2.1,192.0.2.2,feed.example").returncode == 0
+    assert create("--hosts", "192.0.2.1,192.0.2.2,feed.example", "--no-witness").returncode == 0
     feed = tmp_path / "feed"
     for secret in [
         "root.key",
@@ -79,6 +81,27 @@ def test_off_loopback_there_is_tls_and_a_credential_and_secrets_are_private(crea
     config = feed / "s1" / "server.toml"
     config.write_text("".join(line for line in config.open() if not line.startswith("tls.")))
     assert "must use TLS" in kestrel("serve", "--config", config, check=False).stderr
+
+
+def test_off_loopback_a_feed_needs_a_witness_or_the_word_to_do_without(create, tmp_path):
+    refused = create("--hosts", "192.0.2.1")
+    assert refused.returncode == 1 and "[[witnesses]]" in refused.stderr and "--no-witness" in refused.stderr
+    assert not (tmp_path / "feed").exists()
+
+
+def test_the_files_of_a_witness_go_into_every_bundle(create, tmp_path):
+    printed = kestrel("create", "--print-config", "--hosts", "192.0.2.1,192.0.2.2,192.0.2.3").stdout
+    example = re.search(r"# \[\[witnesses\]\]\n(# .*\n)+", printed)[0]
+    (settings := tmp_path / "feed.toml").write_text(printed.replace(example, example.replace("# ", "")))
+    assert "east.pem" in create("--config", settings).stderr
+    for name in ("east.pem", "east.token"):
+        (tmp_path / name).write_text(name)
+    assert "leave out --no-witness" in create("--config", settings, "--no-witness").stderr
+    assert "The witness east is at east.example:7843" in create("--config", settings).stdout
+    for server in Feed(tmp_path / "feed").servers:
+        for name in ("east.pem", "east.token"):
+            assert (server.bundle / name).read_text() == name
+            assert stat.S_IMODE((server.bundle / name).stat().st_mode) == 0o600
 
 
 def test_a_feed_is_never_created_over_another(create, tmp_path):

@@ -58,7 +58,9 @@ def machines():
 
 
 def start_feed(make_feed, machines, *air, healthy=True):
-    feed = make_feed("--hosts", ",".join(HOSTS), "--interface", "eth0", servers=3, start=False)
+    feed = make_feed(
+        "--hosts", ",".join(HOSTS), "--interface", "eth0", "--no-witness", servers=3, start=False
+    )
     set_air(feed, *air)
     access = {"ssl": True, "ssl_ca_certs": feed.folder / "authority.pem"}
     access["password"] = (feed.folder / "publisher.credential").read_text().strip()

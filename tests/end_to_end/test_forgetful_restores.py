@@ -1,6 +1,5 @@
 """What a backup gives away, and what a restore or a rebuild forgets."""
 
-import contextlib
 import tomllib
 
 import pytest
@@ -8,6 +7,7 @@ import redis
 
 from air_decoder import hashed
 from harness import kestrel, wait_until
+from rig.programs import Failure
 from terminal_daemon import Daemon
 from test_known_faults import known_fault
 from test_new_histories import PLAIN, lists_members, lose, start
@@ -52,31 +52,73 @@ def test_a_seat_gets_no_key_that_a_split_after_the_backup_took_from_it(make_feed
         pytest.fail("it reads the option")
 
 
-@known_fault("the restored servers go by their own list until the operator restores again")
+def refusal_of_a_write(server):
+    try:
+        server.redis().hset("K0001", "volume", 1)
+    except redis.ResponseError as error:
+        return str(error)
+    return ""
+
+
 def test_a_feed_takes_no_write_once_a_server_that_its_restore_overlooked_answers(make_feed, tmp_path):
     feed = make_feed(servers=3)
-    first, backup = feed.servers[0], back_up(feed, tmp_path / "backup")
+    restored, backup = list(feed.servers), back_up(feed, tmp_path / "backup")
     add(feed, "s4", "127.0.4.1")
+    change(feed, "remove", "s3")  # So s4 never calls that one.
     lose(*feed.servers)
-    start(*feed.servers[:3])
-    kestrel("restore", "--config", first.config, backup, *PLAIN)
+    start(*restored)
+    kestrel("restore", "--config", restored[0].config, backup, *PLAIN)
     wait_until(feed.healthy, "the restored feed")
     start(feed.servers[3])
-    wait_until(lambda: "later list" in str(first.status().get("problems")), "the problem")
-    for _ in range(10):
-        with contextlib.suppress(redis.ResponseError):
-            first.redis().hset("K0001", "volume", 1)
-            pytest.fail("it takes a write")
+    wait_until(lambda: "later list" in str(restored[0].status().get("problems")), "the problem")
+    wait_until(lambda: all("later list" in refusal_of_a_write(each) for each in restored), "refusals", 10)
+    assert all(refusal_of_a_write(server) for server in restored * 4)
+
+    later = back_up(feed, tmp_path / "later")
+    kestrel("restore", "--config", feed.servers[3].config, later, "--key-serial", 1, *PLAIN)
+    wait_until(lambda: not refusal_of_a_write(feed.servers[3]), "a write")
 
 
-@known_fault("a rebuild writes each bundle's heading afresh")
+def watch(server, token):
+    """Gives it a witness, as an operator does in a running feed's bundle."""
+    witness = {
+        "name": "east",
+        "address": "127.0.0.1:7843",
+        "token_file": "tokens/east",
+        "authority": "/east.pem",
+    }
+    with server.config.open("a") as settings:
+        settings.write("\n[[witnesses]]\n" + "".join(f'{key} = "{text}"\n' for key, text in witness.items()))
+    (server.bundle / "tokens").mkdir()
+    (server.bundle / "tokens/east").write_text(token)
+    return witness
+
+
+def witnesses_of(server):
+    return tomllib.loads(server.config.read_text()).get("witnesses")
+
+
 def test_a_rebuild_keeps_the_witnesses_of_the_bundles_beside_its_root_key(make_feed):
-    first = make_feed(start=False)
+    first = make_feed(servers=3, start=False)
+    for server in first.servers:
+        witness = watch(server, server.name)
+    rebuilt = make_feed("--root", first.folder / "root.key", servers=5, start=False).servers
+    assert [witnesses_of(server) for server in rebuilt] == [[witness]] * 5
+    assert [(server.bundle / "tokens/east").read_text() for server in rebuilt] == "s1 s2 s3 s1 s1".split()
+    (unwatched,) = make_feed("--root", first.folder / "root.key", "--no-witness", start=False).servers
+    assert not witnesses_of(unwatched)
+
+
+def test_a_rebuild_keeps_a_witness_behind_its_destination_or_is_refused(make_feed):
+    route = "--send-to", "127.0.0.7:7701"
+    first = make_feed(*route, start=False)
+    watch(first.servers[0], "secret")
     with first.servers[0].config.open("a") as settings:
-        settings.write('\n[[witnesses]]\nname = "east"\naddress = "127.0.0.1:7843"\n')
-    (rebuilt,) = make_feed("--root", first.folder / "root.key", start=False).servers
-    if "witnesses" not in tomllib.loads(rebuilt.config.read_text()):
-        pytest.fail("it has none")
+        settings.write('behind = "127.0.0.7:7701"\n')
+    with pytest.raises(Failure, match="east in .* is behind 127.0.0.7:7701"):
+        make_feed("--root", first.folder / "root.key", start=False)
+    (rebuilt,) = make_feed("--root", first.folder / "root.key", *route, start=False).servers
+    assert witnesses_of(rebuilt) == witnesses_of(first.servers[0])
 
 
 @known_fault("the servers need that secret, and a backup is not encrypted")

@@ -31,7 +31,16 @@ def resolve_only(tmp_path):
 
 
 def test_a_restart_does_not_wait_for_the_name_of_a_dead_server(resolve_only, make_feed):
-    feed = make_feed("--hosts", ",".join(ADDRESSES), "--publisher", "quotes", "--interface", "lo", servers=5)
+    feed = make_feed(
+        "--hosts",
+        ",".join(ADDRESSES),
+        "--publisher",
+        "quotes",
+        "--interface",
+        "lo",
+        "--no-witness",
+        servers=5,
+    )
     *living, dead = feed.servers
     dead.kill()
     resolve_only(server.host for server in living)
@@ -51,6 +60,14 @@ def test_a_name_with_both_kinds_of_address_takes_publishers_by_ipv4(resolve_only
 
 def test_a_server_whose_own_name_is_on_loopback_says_so(resolve_only, make_feed, tmp_path):
     (tmp_path / "hosts").write_text("127.0.1.1 h1.test\n192.0.2.2 h2.test\n192.0.2.3 h3.test\n")
-    options = "--hosts", "h1.test,h2.test,h3.test", "--publisher", "quotes", "--interface", "lo"
+    options = (
+        "--hosts",
+        "h1.test,h2.test,h3.test",
+        "--publisher",
+        "quotes",
+        "--interface",
+        "lo",
+        "--no-witness",
+    )
     server = make_feed(*options, servers=3, start=False).servers[0]
     assert "loopback address 127.0.1.1" in kestrel("serve", server.config, check=False).stderr

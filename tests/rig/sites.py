@@ -29,7 +29,7 @@ class Sites:
     def create_options(self) -> list[str]:
         """For a feed with a server on each host."""
         hosts, sites = ",".join(self.site_of), ",".join(self.site_of.values())
-        return ["--hosts", hosts, "--sites", sites, "--interface", "cable"]
+        return ["--hosts", hosts, "--sites", sites, "--interface", "cable", "--no-witness"]
 
     def start(self, *servers: Server) -> None:
         for server in servers:

@@ -102,7 +102,7 @@ void Servers::create(const std::filesystem::path& schema, const CommandLine& opt
   }
   if (!saved.empty() && !create_directories(saved) && !is_empty(saved))
     throw InputError(saved.string() + " is not empty, and holds no feed of the bench's");
-  CommandLine command = {sibling_program("kestrel"), "create", folder_, "--schema", schema};
+  CommandLine command = {sibling_program("kestrel"), "create", folder_, "--schema", schema, "--no-witness"};
   command.insert(command.end(), options.begin(), options.end());
   const recording::Time began = recording::now();
   run_to_end(command, log);

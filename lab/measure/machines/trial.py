@@ -47,7 +47,7 @@ def read_json(file: Path) -> Any:
 def create_feed(options: Options, link: dict[str, int]) -> None:
     feed, workload = options.trial / "feed", options.workload
     machines = [f"--hosts={','.join(options.servers)}", f"--send-to={options.uplink}:{LINK_PORT}"]
-    access = ["--tls", f"--publisher={PUBLISHER}"]
+    access = ["--tls", f"--publisher={PUBLISHER}", "--no-witness"]
     run("kestrel", "create", feed, *record_options(workload), *air_options(workload), *machines, *access)
     for number, host in enumerate(options.servers, start=1):
         set_line(feed / f"s{number}/server.toml", "monitor", f'{{ address = "{host}:{MONITOR_PORT}" }}')

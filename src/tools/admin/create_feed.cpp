@@ -38,11 +38,9 @@ struct Remains {
 Remains remains_beside(const fs::path& root_file, FeedId feed) {
   const fs::path folder = fs::absolute(root_file).parent_path();
   Remains remains{.certificates = cluster::CertificateNotes::read(folder / kIssuedFile).unused_by({})};
-  std::error_code unlisted;
-  for (const auto& bundle : fs::directory_iterator(folder, unlisted)) {
+  for (const fs::path& file : server_files_beside(root_file, feed)) {
     try {
-      const settings::ServerConfig server = settings::load_server_config(bundle.path() / kServerFile);
-      if (server.feed != feed) continue;
+      const settings::ServerConfig server = settings::load_server_config(file);
       remains.certificates.merge(cluster::CertificateNotes::read(server.certificates_file()).unused_by({}));
       if (server.tls && exists(server.tls->certificate)) remains.certificates.insert(serial_in(*server.tls));
       if (const auto state = disk_state(server)) {
@@ -50,8 +48,8 @@ Remains remains_beside(const fs::path& root_file, FeedId feed) {
         remains.lineage = std::max(remains.lineage, state->lineage);
       }
       remains.lineage = std::max(remains.lineage, uplink::read_highest_air(server).lineage);
-    } catch (const std::runtime_error&) {
-      // It is no bundle.
+    } catch (const std::runtime_error& error) {
+      spdlog::warn("{}", error.what());
     }
   }
   remains.certificates.erase("");  // That comes of a file that is no certificate.
@@ -174,9 +172,11 @@ class FeedWriter {
       config.tls = {relative(files.authority, bundle), relative(files.certificate, bundle),
                     relative(files.key, bundle)};
     }
-    os::write_file(bundle / kServerFile,
-                   as_bytes(server_heading_text(config) + without_publishers(feed_.settings_text)),
-                   os::kPrivateFile);
+    std::string text = server_heading_text(config) + without_publishers(feed_.settings_text);
+    const BundledWitnesses& watching = feed_.witnesses.at(server.name);
+    if (feed_.settings.witnesses.empty()) text += witnesses_text(watching.witnesses);
+    write_private_files(bundle, watching.files);
+    os::write_file(bundle / kServerFile, as_bytes(text), os::kPrivateFile);
 
     config = settings::load_server_config(bundle / kServerFile);
     os::write_file(config.signing_key_file, as_bytes(settings::signing_key_text(signing_key_)),
@@ -252,6 +252,28 @@ CreatedFeed create_feed(const fs::path& folder, NewFeed feed) {
     for (const auto& entry : fs::directory_iterator(folder)) fs::remove_all(entry);
     throw;
   }
+}
+
+void write_private_files(const fs::path& folder, const std::map<fs::path, Bytes>& files) {
+  for (const auto& [file, bytes] : files) {
+    os::make_folder((folder / file).parent_path());
+    os::write_file(folder / file, bytes, os::kPrivateFile);
+  }
+}
+
+std::vector<fs::path> server_files_beside(const fs::path& root_file, FeedId feed) {
+  std::vector<fs::path> files;
+  std::error_code unlisted;
+  for (const auto& bundle : fs::directory_iterator(fs::absolute(root_file).parent_path(), unlisted)) {
+    const fs::path file = bundle.path() / kServerFile;
+    try {
+      if (settings::load_server_config(file).feed == feed) files.push_back(file);
+    } catch (const std::runtime_error& error) {
+      if (exists(file, unlisted)) spdlog::warn("passing over a bundle: {}", error.what());
+    }
+  }
+  std::ranges::sort(files);
+  return files;
 }
 
 fs::path root_key_beside(const fs::path& server_file) {

@@ -5,6 +5,7 @@
 #include "server/cluster/certificates.h"
 #include "server/loads/load_state.h"
 #include "tools/admin/authority.h"
+#include "tools/admin/bundled_witnesses.h"
 
 namespace kestrel::admin {
 
@@ -18,6 +19,7 @@ struct NewFeed {
   std::optional<OperatorsWord> predecessor;
   loads::LoadState loads;
   bool encrypted = false;
+  std::map<std::string, BundledWitnesses> witnesses;  ///< By server.
 };
 
 /// Throws InputError unless the folder is missing or empty.
@@ -46,6 +48,12 @@ std::string serial_in(const settings::TlsFiles& files);
 settings::TlsFiles write_certificates(const std::filesystem::path& folder,
                                       const cluster::PeerCertificates& certificates);
 
+/// `files` are by their paths within the folder.
+void write_private_files(const std::filesystem::path& folder,
+                         const std::map<std::filesystem::path, Bytes>& files);
+
+/// The server.toml of each bundle of that feed which is beside its root key, and can be read.
+std::vector<std::filesystem::path> server_files_beside(const std::filesystem::path& root_file, FeedId feed);
 /// Where `kestrel create` put the root key, for a bundle that has not been moved.
 std::filesystem::path root_key_beside(const std::filesystem::path& server_file);
 /// Rewrites the file with what `change` makes of its key, and gives that.

@@ -2,6 +2,7 @@
 
 #include "base/os/file.h"
 #include "server/settings/peer_key.h"
+#include "tools/admin/bundled_witnesses.h"
 #include "tools/admin/create_feed.h"
 #include "tools/admin/settings_text.h"
 
@@ -19,12 +20,7 @@ NewBundle::NewBundle(const std::filesystem::path& model_file, std::filesystem::p
     files_["popularity.csv"] = os::read_file(*config_.popularity_file);
     config_.popularity_file = "popularity.csv";
   }
-  for (const settings::Witness& witness : config_.witnesses) {
-    for (const std::optional<std::filesystem::path>& file : {witness.authority, witness.token_file}) {
-      if (file && *relative(*file, model).begin() != "..")
-        files_[relative(*file, model)] = os::read_file(*file);
-    }
-  }
+  files_.merge(bundle_witnesses(config_.witnesses, model_file).files);
   cluster::Serials known;  // The model's serial is above the last rebuild's bound, whatever this clock says.
   if (config_.tls) {
     known.insert(serial_in(*config_.tls));
@@ -51,10 +47,7 @@ std::string NewBundle::settings_text(const config::ServerList& list) const {
 }
 
 void NewBundle::write(const config::ServerList& list) const {
-  for (const auto& [file, bytes] : files_) {
-    os::make_folder((folder_ / file).parent_path());
-    os::write_file(folder_ / file, bytes, os::kPrivateFile);
-  }
+  write_private_files(folder_, files_);
   if (certificates_) {
     write_certificates(folder_ / "tls", *certificates_);
   } else {

@@ -72,6 +72,17 @@ destinations = [{2}]
 # Where servers listen, to prove that the air is heard.
 monitor = {{ address = {0}, interface = {1} }})";
 
+constexpr std::string_view kWitnessesComment =
+    R"(# A witness is a terminal that the servers ask whether it can read, so that they notice what only terminals know.
+# Off loopback, `kestrel create` wants one, or --no-witness. It copies the files into each bundle.
+# [[witnesses]]
+# name = "east"
+# address = "east.example:7843"
+# authority = "east.pem"
+# token_file = "east.token"
+
+)";
+
 constexpr std::string_view kPublishersComment =
     R"(# [[publishers]] are read when the feed is created. From then on, `kestrel publisher` changes them.
 # With none, anybody who can connect may publish. That is allowed on loopback alone.
@@ -280,6 +291,18 @@ std::string without_publishers(const std::string& feed_settings) {
   return text;
 }
 
+std::string witnesses_text(const std::vector<settings::Witness>& witnesses) {
+  std::string text;
+  for (const settings::Witness& witness : witnesses) {
+    text += fmt::format("\n[[witnesses]]\nname = {}\naddress = {}\n", toml_text(witness.name),
+                        toml_text(witness.address.to_string()));
+    if (witness.authority) text += fmt::format("authority = {}\n", toml_text(witness.authority->string()));
+    if (witness.token_file) text += fmt::format("token_file = {}\n", toml_text(witness.token_file->string()));
+    if (witness.behind) text += fmt::format("behind = {}\n", toml_text(witness.behind->to_string()));
+  }
+  return text;
+}
+
 std::string publishers_text(const publishers::PublisherTable& table, const publishers::Silence& silence) {
   std::string text;
   for (const auto& [id, publisher] : table.rows)
@@ -293,7 +316,7 @@ std::string publishers_text(const publishers::PublisherTable& table, const publi
 
 std::string feed_settings_text(const FeedOptions& options) {
   const bool on_loopback = std::ranges::all_of(options.hosts, config::is_loopback);
-  return servers_text(options) + air_text(options, on_loopback) +
+  return servers_text(options) + air_text(options, on_loopback) + std::string(kWitnessesComment) +
          first_publishers_text(options.publishers, on_loopback);
 }
 

@@ -31,6 +31,7 @@ std::string shared_part_with(const std::string& server_settings, const config::S
 std::string without_publishers(const std::string& feed_settings);
 /// The sections that give a rebuilt feed the same publishers. They hold no secret.
 std::string publishers_text(const publishers::PublisherTable& table, const publishers::Silence& silence);
+std::string witnesses_text(const std::vector<settings::Witness>& witnesses);
 std::string random_credential();
 std::string terminal_settings_text(const settings::ServerConfig& config, const ChannelTable& channels);
 /// The line of a terminal's file that names the feed's channels.

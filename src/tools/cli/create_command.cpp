@@ -25,6 +25,7 @@ struct Create {
   std::string settings_file;
   bool print_settings = false;
   bool tls = false;
+  bool no_witness = false;
   admin::OperatorsWord word;
   admin::FeedOptions options;
   MarketFlags market_flags;
@@ -39,6 +40,7 @@ struct Create {
     app.add_option("--popularity", popularity_file, "A CSV file of keys and weights")
         ->check(CLI::ExistingFile);
     app.add_flag("--tls", tls, "Use TLS on loopback too. Off loopback it is always used");
+    app.add_flag("--no-witness", no_witness, "Make a feed that no terminal watches, also off loopback");
     auto* file = app.add_option("--config", settings_file, "A settings file, in place of the options below");
     file->check(CLI::ExistingFile);
     app.add_flag("--print-config", print_settings, "Print a commented settings file to start from, and stop")
@@ -96,6 +98,20 @@ struct Create {
     return store;
   }
 
+  [[nodiscard]] std::map<std::string, admin::BundledWitnesses> witnesses_for(
+      const settings::ServerConfig& settings) const {
+    if (no_witness && !settings.witnesses.empty())
+      throw InputError("the settings have [[witnesses]]: leave out --no-witness");
+    std::vector<std::filesystem::path> earlier;
+    if (!word.root_file.empty() && !no_witness)
+      earlier = admin::server_files_beside(word.root_file, settings::read_root_key(word.root_file).feed);
+    auto chosen = admin::choose_witnesses(settings, settings_file, earlier);
+    if (no_witness || settings.on_loopback() || !chosen.begin()->second.witnesses.empty()) return chosen;
+    throw InputError(
+        "without a witness, the servers can acknowledge writes that no terminal gets. Add a [[witnesses]] "
+        "section to the settings, as --print-config shows, or do without one by --no-witness");
+  }
+
   [[nodiscard]] int run() const {
     if (!options.hosts.empty() && options.server_count != admin::FeedOptions().server_count &&
         options.server_count != options.hosts.size()) {
@@ -112,10 +128,12 @@ struct Create {
     admin::check_unused(folder);
     // A bad file is refused here, and not when a server starts.
     if (!popularity_file.empty()) uplink::read_popular_keys(popularity_file, 1);
+    auto witnesses = witnesses_for(settings);
     loads::LoadState loads;
     admin::NewFeed feed{text, settings, initial_store(settings.air.settings, loads), std::nullopt,
                         tls || !settings.on_loopback()};
     feed.loads = std::move(loads);
+    feed.witnesses = std::move(witnesses);
     feed.encrypted = word.encrypted;
     if (!popularity_file.empty()) feed.popularity_file = popularity_file;
     if (!word.root_file.empty()) {
@@ -166,6 +184,8 @@ struct Create {
     }
     if (feed.encrypted && !feed.predecessor)
       fmt::print("The air is encrypted. No terminal reads it until `kestrel seats apply` lists its seat\n");
+    for (const settings::Witness& witness : feed.witnesses.begin()->second.witnesses)
+      fmt::print("The witness {} is at {}\n", witness.name, witness.address.to_string());
     if (feed.predecessor) fmt::print("Stop the old servers first. These retire their signing key\n");
     if (!feed.settings.air.multicast) {
       fmt::print("Writes are refused until the air comes back to {}, as through `kestrel relay`\n",
