@@ -6,7 +6,6 @@ import random
 import pytest
 
 from harness import RECORDS, kestrel, wait_until
-from test_bench import lab, write_lines
 from test_server_operation import fetch
 
 SCHEMA = {
@@ -19,15 +18,13 @@ SCHEMA = {
     "groups": [["px"], ["blob"]],
 }
 KEYS = [f"k{number:05}" for number in range(40_000)]
-RATE, CACHE, UPDATES_PER_S = 8_000_000, 4_000_000, 400
-# The plan gives typical waits, so its figure for power-on is held against the median of several.
-TERMINALS, LATE_TERMINALS = 7, 5
+RATE, CACHE = 8_000_000, 4_000_000
 LINK = ["--rate", RATE, "--cache-bytes", CACHE]
 
 
 @pytest.fixture(scope="module")
 def market(tmp_path_factory):
-    """A workload of 6 MB that cannot be compressed, with its first updates as a sample."""
+    """A market of 6 MB that cannot be compressed, and a sample of updates."""
     folder, draw = tmp_path_factory.mktemp("market"), random.Random(1)
 
     def values():
@@ -36,47 +33,14 @@ def market(tmp_path_factory):
     def table(rows):
         return "id,px,blob\n" + "".join(f"{key},{row['px']},{row['blob']}\n" for key, row in rows)
 
-    def read(at_ms, terminal):
-        return {"at_ms": at_ms, "terminal": terminal, "symbols": draw.sample(KEYS, 500), "fields": None}
-
-    batches = [{key: values() for key in draw.sample(KEYS, UPDATES_PER_S // 20)} for _ in range(3000)]
-    link = {
-        "rate_bits_per_s": RATE,
-        "max_packet_bytes": 1500,
-        "terminal_cache_bytes": CACHE,
-        "terminals": TERMINALS,
-    }
-    link |= {"seed": 1, "delay_ms": 0, "jitter_ms": 0, "duplicate_share": 0, "fades": []}
-    link |= {"reorder": {"share": 0, "extra_delay_ms": 0}}
-    link |= {"loss": [{"share": 1, "model": "independent", "loss": 0.01}]}
     (folder / "schema.json").write_text(json.dumps(SCHEMA))
-    (folder / "link.json").write_text(json.dumps(link))
     (folder / "records.csv").write_text(table((key, values()) for key in KEYS))
-    (folder / "sample.csv").write_text(table(row for batch in batches[:100] for row in batch.items()))
-    (folder / "popularity.csv").write_text("symbol,weight\nk00001,1\n")
-    write_lines(folder / "updates.jsonl", ({"at_ms": 50 * n, "set": it} for n, it in enumerate(batches)))
-    # The bench counts a terminal as tuned in after a minute.
-    write_lines(
-        folder / "reads.jsonl", (read(at, t) for at in range(62_000, 80_000, 8_000) for t in range(TERMINALS))
-    )
+    (folder / "sample.csv").write_text(table((draw.choice(KEYS), values()) for _ in range(2000)))
     return folder
 
 
 def plan(market, *options, check=True):
     return kestrel("plan", market / "records.csv", "--schema", market / "schema.json", *options, check=check)
-
-
-def test_the_plan_is_within_a_quarter_of_the_bench(market, quiet_disk):
-    updates = ["--updates", market / "sample.csv", "--updates-per-second", UPDATES_PER_S]
-    planned = json.loads(plan(market, *LINK, *updates, "--json").stdout)
-    code, real = lab("bench", market, "--seconds", 80, "--late-share", LATE_TERMINALS / TERMINALS, "--json")
-    assert code == 0 and real["wait_s"]["power_on_records"]["count"] == LATE_TERMINALS
-    upsets = f"{real['air']['takeovers']} takeovers, and the terminals had {real['terminals']}"
-    for figure, wait in [("first_read_wait_s", "new_records"), ("power_on_wait_s", "power_on_records")]:
-        assert planned[figure]["other"] == pytest.approx(real["wait_s"][wait]["p50"], rel=0.25), upsets
-    slowest = real["wait_s"]["power_on_records"]["max"]
-    assert slowest < planned["power_on_wait_s"]["other"] + planned["cycle_s"], upsets
-    assert planned["cycle_s"] == pytest.approx(real["air"]["announced_cycle_s"], rel=0.25)
 
 
 def test_the_cache_that_it_advises_holds_the_market(market):

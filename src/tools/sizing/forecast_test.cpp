@@ -60,6 +60,20 @@ TEST(Forecast, IsWithinAQuarterOfTheWaitsBeyondTheCache) {
   expect_near(expected.outlook.record_start, wait_for_records(rig));
 }
 
+TEST(Forecast, IsWithinAQuarterOfEveryStartThroughoutACycle) {
+  constexpr int kStarts = 8;
+  const Forecast expected = forecast_for(4'000'000, renamings(kUpdatesPerSecond));
+  Rig rig(noisy_store(kRecords, kNameBytes), 4'000'000, kRate);
+  start_renaming(rig);
+  const Instant first = rig.now;
+  for (int start = 0; start < kStarts; ++start) {
+    rig.run(first + start * (2 * expected.cycle + expected.cycle / kStarts) - rig.now);
+    rig.power_on();
+    const double real = wait_for_records(rig);
+    EXPECT_NEAR(seconds(expected.outlook.record_start), real, real / 4) << "start " << start;
+  }
+}
+
 TEST(Forecast, NamesACacheInWhichNoReadWaits) {
   const std::size_t cache = forecast_for(4'000'000, renamings(kUpdatesPerSecond)).cache_to_fit;
   EXPECT_LT(cache, 2 * kRecords * kNameBytes);
