@@ -13,7 +13,7 @@ The other options were to move every row as proposed, which would have hidden si
 |---|---|---|
 | A file of instruments that means something else | A day on which the market moved so, or on which `TOP` was listed, gives the same bytes and must load. | It holds for all five tests. A file that is cut in its last cell lacks its line break, so that one is a bug. |
 | Holdings that mean something else | Holders of Telus and of AT&T both write `T,10`. A word or a column of percentages may mean one thing in the confirmed file and another in the next. | It holds for the ticker and for two of the three misleading files. The third passes because a choice on a row reaches any portfolio with the same quantities. That stays a bug. |
-| Every disk that held a write is an older copy | The servers hold what they would after a power cut at the time of the copy, which must heal. | It holds, also beside a server that is confirmed off. A power cut empties no disk, so an old copy beside an empty one can be told apart. That stays a bug. |
+| Every disk that held a write is an older copy | The servers hold what they would after a power cut at the time of the copy, which must heal. | It holds, also beside a server that is confirmed off. An old copy beside an empty disk was first judged a bug throughout. It is one only if the copy knows that just those two voted. A copy from when all three voted looks like a power cut that cost one disk, which P6 says must heal. Real servers lost the write in that case, and asked in the other. |
 | Plain writes that are resent, delayed or race | A resent price has the bytes of one that moved back. Two unanswered writes arrive alike in either order of sending. | It holds. Arrivals carry the kernel's stamps, so the servers add no disorder of their own. To refuse both would leave a still older value. |
 | Silent loss beyond the last listener | The servers hear the same whether or not the last hop delivers. | It holds. A filter before a relay is not beyond that relay, and stays a bug. |
 | Terminals that ignore the servers | The servers' inputs are those of a sound start. | It holds without a witness. [The earlier proofs](impossible-promises.md) have the detail. |
