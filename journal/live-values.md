@@ -17,13 +17,17 @@ Only the chosen one was built. The others were rejected by reasoning.
 | Refuse every load that would change a streamed value | It is safe, but the noon listing is an ordinary job. |
 | **Log the fields that each publisher writes outside loads** | Chosen. A command already carries a mask of its fields, so a known one costs one test, and the log grows only at a field's first write. |
 
-The publisher's prefixes say for which keys that holds. A stream that dies still holds its fields, and its silence makes totals partial.
+That alone failed a model tester within minutes: one `HSET` by hand froze that price for every other key, and the next day's roll left a
+complete total at yesterday's. So the log also keeps the keys, up to 131,072 of them. That costs a lookup for each write, but only
+on a feed so small, or in a large one's first seconds. The same tester found a price's time and a halt that were still undone.
+
+Beyond that bound, the publisher's prefixes say for which keys a field is held. A stream that dies still holds its fields, and its silence makes totals partial.
 
 ## Where the facts do not decide
 
 An occasional publisher may have mended one price by hand, or may be a slow stream. Keeping its values would freeze every price
 in silence, and replacing them may undo a live one. So a load that would change a declared price is refused, until the column says which.
-The same holds beside a source that only updates, and for a stream of 0.6.0 until its first write, since that release logged no fields.
+The same holds beside a source that only updates, and for a key that a stream of 0.6.0 has not written since the upgrade, as that release logged none of this.
 
 A first design counted the write that lists a key. A program that lists options by day would then have held names and lot sizes too.
 
@@ -32,7 +36,7 @@ dates its mark or its last write to the same day.
 
 ## What remains
 
-- A stream holds a field for all keys within its prefixes, also those that it never writes. The plan counts the values that stay.
-- In a feed without publishers, one `HSET` by hand counts as a stream.
+- Past the bound, a stream holds a field for all keys within its prefixes, also those that it never writes. The plan counts the values that stay.
+- In a feed without publishers, one `HSET` by hand counts as a stream for that key.
 - Before an upgraded stream's first write, only prices and the fields that its rights name are protected.
 - A rebuild starts the record afresh.

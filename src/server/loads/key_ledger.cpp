@@ -20,12 +20,12 @@ void write_numbers(Writer& out, const std::vector<Number>& numbers) {
   out.raw({reinterpret_cast<const std::uint8_t*>(numbers.data()), numbers.size() * sizeof(Number)});
 }
 
+}  // namespace
+
 void write_hashes(Writer& out, const std::vector<std::uint64_t>& hashes) {
   out.varint(hashes.size());
   write_numbers(out, hashes);
 }
-
-}  // namespace
 
 std::vector<std::uint64_t> read_hashes(Reader& in) {
   std::vector<std::uint64_t> hashes(in.bounded(in.remaining() / sizeof(std::uint64_t)));
@@ -81,17 +81,15 @@ void KeyLedger::apply(const LedgerChange& change) {
   for (const std::uint64_t hash : change.key_hashes) assign(hash, change.listers);
 }
 
-std::vector<std::uint64_t> KeyLedger::apply_within(const LedgerChange& change, std::size_t most) {
+void KeyLedger::apply_within(const LedgerChange& change, std::size_t most) {
   start();
-  std::vector<std::uint64_t> forgotten;
+
   for (const std::uint64_t hash : change.key_hashes) {
     assign(hash, change.listers);
     const Bucket& bucket = *(*buckets_)[bucket_of(hash)];
     if (bucket.hashes.size() <= most / kBuckets) continue;
-    forgotten.push_back(bucket.hashes[std::ranges::min_element(bucket.series) - bucket.series.begin()]);
-    forget(forgotten.back());
+    forget(bucket.hashes[std::ranges::min_element(bucket.series) - bucket.series.begin()]);
   }
-  return forgotten;
 }
 
 void KeyLedger::assign(std::uint64_t hash, std::span<const SeriesId> listers) {

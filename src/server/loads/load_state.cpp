@@ -13,13 +13,14 @@ constexpr std::uint64_t kHasTurns = 2;
 constexpr std::uint64_t kHasSetsAndNotes = 4;  ///< Only from release 0.4.0.
 constexpr std::uint64_t kHasSetsAndSources = 8;
 constexpr std::uint64_t kHasStreamed = 16;
+constexpr std::uint64_t kHasStreamedKeys = 32;
 // The flags of the state. Release 0.3.0 had only the first, and then series ids of 32 bits.
 constexpr std::uint64_t kHasLedger = 1;
 constexpr std::uint64_t kHasTurnsAndLongIds = 2;
 constexpr std::uint64_t kHasNotes = 4;
 constexpr std::uint64_t kHasSources = 8;
 constexpr std::uint64_t kHasRetiredKeys = 16;
-constexpr std::uint64_t kHasLongRetiredKeys = 32;
+constexpr std::uint64_t kHasLongRetiredKeys = 32;  ///< Only from release 0.6.0 or earlier.
 constexpr std::uint64_t kHasStreams = 64;
 
 /// A note's text held what loaders had guessed about the files, and an empty one withdrew the note.
@@ -41,6 +42,13 @@ void write_notes(Writer& out, const SeriesPrefixes& prefixes) {
   }
 }
 
+/// It was a Bloom filter of older retired keys, which also claimed new ones.
+void skip_filter(Reader& in) {
+  constexpr std::size_t kBlocks = 4096;
+  constexpr std::size_t kBlockBytes = 8192;
+  for (std::size_t block = 0; block < kBlocks; ++block) in.raw(in.bounded(1) * kBlockBytes);
+}
+
 void write_pieces(Writer& out, const KeyLedger& ledger) {
   for (std::size_t piece = 0; ledger.started() && piece < KeyLedger::kPieces; ++piece)
     ledger.write_piece(piece, out);
@@ -58,11 +66,10 @@ void LoadState::apply(const LoadChanges& changes, std::size_t most_retired) {
   if (changes.unfinished) unfinished = *changes.unfinished;
   sources.apply(changes.ledger.sources);
   for (const LedgerChange& change : changes.ledger.keys) ledger.apply(change);
-  for (const LedgerChange& change : changes.ledger.retired) {
-    for (const std::uint64_t hash : retired.apply_within(change, most_retired)) long_retired.add(hash);
-  }
+  for (const LedgerChange& change : changes.ledger.retired) retired.apply_within(change, most_retired);
   update(turns, changes.turns);
   streams.add(changes.streamed);
+  streams.keys.add(changes.streamed_keys);
   for (const auto& [name, is_noted] : changes.series_prefixes) {
     series_prefixes.erase(name);
     if (is_noted) series_prefixes[name] = true;
@@ -118,8 +125,10 @@ void LoadState::enter_first_records(std::size_t count, const std::function<Row(s
 void write_load_changes(Writer& out, const LoadChanges& changes) {
   const bool changes_ledger = changes.ledger != LedgerChanges();
   out.varint((changes.unfinished ? kHasLoads : 0) | (changes.turns.empty() ? 0 : kHasTurns) |
-             (changes_ledger ? kHasSetsAndSources : 0) | (changes.streamed.empty() ? 0 : kHasStreamed));
+             (changes_ledger ? kHasSetsAndSources : 0) | (changes.streamed.empty() ? 0 : kHasStreamed) |
+             (changes.streamed_keys.empty() ? 0 : kHasStreamedKeys));
   if (!changes.streamed.empty()) write_written_fields(out, changes.streamed);
+  if (!changes.streamed_keys.empty()) write_hashes(out, changes.streamed_keys);
   if (changes.unfinished) write_loads(out, *changes.unfinished);
   if (!changes.turns.empty()) write_turns(out, changes.turns);
   write_ledger_changes(out, changes.ledger.keys);
@@ -130,8 +139,9 @@ void write_load_changes(Writer& out, const LoadChanges& changes) {
 
 LoadChanges read_load_changes(Reader& in) {
   LoadChanges changes;
-  const std::uint64_t flags = in.bounded(2 * kHasStreamed - 1);
+  const std::uint64_t flags = in.bounded(2 * kHasStreamedKeys - 1);
   if ((flags & kHasStreamed) != 0) changes.streamed = read_written_fields(in);
+  if ((flags & kHasStreamedKeys) != 0) changes.streamed_keys = read_hashes(in);
   if ((flags & kHasLoads) != 0) changes.unfinished = read_loads(in);
   if ((flags & kHasTurns) != 0) changes.turns = read_turns(in);
   changes.ledger.keys = read_ledger_changes(in, (flags & (kHasSetsAndNotes | kHasSetsAndSources)) != 0);
@@ -145,16 +155,15 @@ LoadChanges read_load_changes(Reader& in) {
 void write_load_state(Writer& out, const LoadState& state) {
   write_loads(out, state.unfinished);
   out.varint((state.ledger.started() ? kHasLedger : 0) | kHasTurnsAndLongIds | kHasNotes | kHasSources |
-             kHasStreams | (state.retired.started() ? kHasRetiredKeys : 0) |
-             (state.long_retired.empty() ? 0 : kHasLongRetiredKeys));
+             kHasStreams | (state.retired.started() ? kHasRetiredKeys : 0));
   write_turns(out, state.turns);
   write_notes(out, state.series_prefixes);
   write_sources(out, state.sources.changes_since({}));
   write_pieces(out, state.ledger);
   write_pieces(out, state.retired);
-  if (!state.long_retired.empty()) state.long_retired.write(out);
   out.varint(state.streams.predate_record ? 1 : 0);
   write_written_fields(out, state.streams.written);
+  state.streams.keys.write(out);
 }
 
 LoadState read_load_state(Reader& in) {
@@ -166,9 +175,11 @@ LoadState read_load_state(Reader& in) {
   if ((flags & kHasSources) != 0) state.sources.apply(read_sources(in));
   if ((flags & kHasLedger) != 0) state.ledger = read_pieces(in, is_older);
   if ((flags & kHasRetiredKeys) != 0) state.retired = read_pieces(in, false);
-  if ((flags & kHasLongRetiredKeys) != 0) state.long_retired = KeyFilter::read(in);
+  if ((flags & kHasLongRetiredKeys) != 0) skip_filter(in);
   state.streams.predate_record = (flags & kHasStreams) == 0 || in.bounded(1) == 1;
-  if ((flags & kHasStreams) != 0) state.streams.written = read_written_fields(in);
+  if ((flags & kHasStreams) == 0) return state;
+  state.streams.written = read_written_fields(in);
+  state.streams.keys = WrittenKeys::read(in);
   return state;
 }
 

@@ -4,7 +4,6 @@
 #include "base/record/commit.h"
 #include "base/record/for_each.h"
 #include "base/record/schema.h"
-#include "server/loads/key_filter.h"
 #include "server/loads/key_ledger.h"
 #include "server/loads/sources.h"
 #include "server/loads/streams.h"
@@ -13,7 +12,7 @@
 
 namespace kestrel::loads {
 
-/// Beyond about this many retired keys, those that were dropped first are kept only in a filter.
+/// Beyond about this many retired keys, those that were dropped first are forgotten.
 inline constexpr std::size_t kMostRetiredKeys = std::size_t{1} << 22U;
 
 /// Whether release 0.4.0 had a note of a series' files under a prefix. Each prefix may be another provider's.
@@ -34,6 +33,7 @@ struct LoadChanges {
   Turns turns;                     ///< Those that were taken.
   SeriesPrefixes series_prefixes;  ///< Only from release 0.4.0.
   WrittenFields streamed;          ///< Those that each publisher writes outside a load for the first time.
+  std::vector<std::uint64_t> streamed_keys;  ///< Likewise, by their hashes.
 
   bool operator==(const LoadChanges&) const = default;
 };
@@ -44,7 +44,6 @@ struct LoadState {
   /// Of the keys that a source dropped and that have since been deleted. A write lists one again with its
   /// mark.
   KeyLedger retired;
-  KeyFilter long_retired;  ///< Those for which `retired` had no more room.
   Sources sources;
   Turns turns;
   Day today;                       ///< Of the last version. It is not stored, since that version's time is.

@@ -3,7 +3,6 @@
 #include <map>
 #include <random>
 
-#include "expected_failure.h"
 #include "server/loads/load_state.h"
 
 namespace kestrel::loads {
@@ -257,16 +256,15 @@ TEST(Sources, AnOwnerThatWasStoredByNameIsKnownByItsIdFromThenOn) {
   EXPECT_EQ(state.sources[0].owner, 2);
 }
 
-TEST(KeyFilter, ClaimsNoNewKeyAfterTenMillion) {
-  std::mt19937_64 random(1);
-  // These hashes all fall in the first of its 4,096 blocks.
-  const auto hash = [&] { return random() >> 12U; };
-  KeyFilter filter;
-  for (int key = 0; key < 10'000'000 / 4096; ++key) filter.add(hash());
-  int claimed = 0;
-  for (int key = 0; key < 100'000; ++key) claimed += filter.may_have(hash()) ? 1 : 0;
-  EXPECT_LT(claimed, 200);
-  expect_failure("new keys", [&] { EXPECT_EQ(claimed, 0) << "it claims new keys"; });
+TEST(LoadState, OpensWithTheFilterOfAnEarlierRelease) {
+  // No unfinished load, the flags of turns and of a filter, and no turn. Then 4,096 blocks, of which one is
+  // there.
+  Bytes bytes{0, 2 + 32, 0, 1};
+  bytes.resize(bytes.size() + 8192, 0xFF);
+  bytes.resize(bytes.size() + 4095, 0);
+  Reader in(bytes);
+  EXPECT_TRUE(read_load_state(in).streams.predate_record);
+  EXPECT_TRUE(in.done());
 }
 
 }  // namespace

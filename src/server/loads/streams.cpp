@@ -20,6 +20,29 @@ FieldSet read_field_set(Reader& in) {
 
 }  // namespace
 
+void WrittenKeys::add(std::span<const std::uint64_t> hashes) {
+  for (const std::uint64_t hash : hashes) {
+    if (may_have(hash)) continue;
+    keys_.apply({{1}, {hash}});
+    ++count_;
+  }
+  if (is_full()) keys_ = {};
+}
+
+void WrittenKeys::write(Writer& out) const {
+  out.varint(count_);
+  for (std::size_t piece = 0; keys_.started() && piece < KeyLedger::kPieces; ++piece)
+    keys_.write_piece(piece, out);
+}
+
+WrittenKeys WrittenKeys::read(Reader& in) {
+  WrittenKeys keys;
+  keys.count_ = in.bounded(kMost + 1);
+  for (std::size_t piece = 0; keys.count_ > 0 && !keys.is_full() && piece < KeyLedger::kPieces; ++piece)
+    keys.keys_.read_piece(in);
+  return keys;
+}
+
 void Streams::add(const WrittenFields& more) {
   for (const auto& [publisher, fields] : more) written[publisher] |= fields;
 }

@@ -1,4 +1,4 @@
-// Which fields each publisher has written outside loads, so that no load undoes a stream's values.
+// Which fields and keys publishers have written outside loads, so that no load undoes a stream's values.
 #pragma once
 
 #include <bitset>
@@ -7,11 +7,33 @@
 #include "base/record/bytes.h"
 #include "base/record/limits.h"
 #include "base/record/publisher_id.h"
+#include "server/loads/key_ledger.h"
 
 namespace kestrel::loads {
 
 using FieldSet = std::bitset<kMaxFields>;
 using WrittenFields = std::map<PublisherId, FieldSet>;
+
+/// The keys, as long as they are few enough that looking up every write costs little. A copy is cheap.
+class WrittenKeys {
+ public:
+  static constexpr std::size_t kMost = std::size_t{1} << 17U;
+
+  /// Beyond kMost it forgets them, and takes every key for written.
+  [[nodiscard]] bool may_have(std::uint64_t hash) const {
+    return is_full() || !keys_.listers_of(hash).empty();
+  }
+  [[nodiscard]] bool is_full() const { return count_ > kMost; }
+  void add(std::span<const std::uint64_t> hashes);
+
+  void write(Writer& out) const;
+  /// Throws FormatError.
+  static WrittenKeys read(Reader& in);
+
+ private:
+  KeyLedger keys_;
+  std::size_t count_ = 0;
+};
 
 /// What the table of publishers says of one that may write.
 struct StreamTerms {
@@ -30,6 +52,7 @@ struct Stream {
 
 struct Streams {
   WrittenFields written;
+  WrittenKeys keys;
   bool predate_record = false;               ///< The feed comes from a release that did not keep `written`.
   std::map<PublisherId, StreamTerms> terms;  ///< Not stored, since the table of publishers is.
 

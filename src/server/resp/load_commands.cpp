@@ -188,6 +188,8 @@ std::string list_streams(PublisherId own, const loads::LoadState& state) {
   Bytes bytes;
   Writer streams_out(bytes);
   loads::write_streams(streams_out, state.streams.beside(own));
+  streams_out.varint(state.streams.predate_record ? 1 : 0);
+  state.streams.keys.write(streams_out);
   std::string text;
   RespWriter(text).bulk(as_text(bytes));
   return text;

@@ -39,9 +39,6 @@ LedgerDraft::Standing LedgerDraft::standing_of(std::string_view key) const {
   if (const auto found = changed_.find(hash); found != changed_.end()) return found->second;
   const bool listed = store_.has(key);
   const std::span<const SeriesId> listers = (listed ? loads_.ledger : loads_.retired).listers_of(hash);
-  // The filter may be wrong, so no purge is to delete the key unasked.
-  if (!listed && listers.empty() && loads_.long_retired.may_have(hash))
-    return {false, {Membership{.dropped = loads_.today, .is_spared = true}.id()}};
   return {listed, {listers.begin(), listers.end()}};
 }
 
@@ -118,6 +115,7 @@ void LedgerDraft::follow(const Batch& batch, std::span<const CommandResult> resu
 }
 
 void LedgerDraft::note_stream(const Batch& batch, std::span<const CommandResult> results) {
+  const loads::WrittenKeys& keys = loads_.streams.keys;
   loads::FieldSet known;
   for (const loads::WrittenFields* written : {&loads_.streams.written, &std::as_const(streamed_)}) {
     if (const auto found = written->find(batch.publisher_id); found != written->end()) known |= found->second;
@@ -128,12 +126,24 @@ void LedgerDraft::note_stream(const Batch& batch, std::span<const CommandResult>
       has_exact_masks ? ~(known & loads::FieldSet(kWholeRecord)).to_ullong() : kWholeRecord;
   for (std::size_t at = 0; at < results.size(); ++at) {
     const CommandView command = batch.commands[at];
+    if (command.kind == Command::Kind::kRead) continue;
+    if (!keys.is_full()) {
+      if (const std::uint64_t hash = loads::key_hash(command.key); !keys.may_have(hash))
+        streamed_keys_.push_back(hash);
+    }
     // A program that lists a key gives it every field, and need not go on to stream any.
     if ((command.written & unknown) == 0 || (results[at].listed && !store_.has(command.key))) continue;
     command.for_each_field([&](FieldIndex field, ValueView /*value*/) {
       if (!known[field]) streamed_[batch.publisher_id].set(field);
     });
   }
+}
+
+std::vector<std::uint64_t> LedgerDraft::streamed_keys() const {
+  std::vector<std::uint64_t> hashes = streamed_keys_;
+  std::ranges::sort(hashes);
+  hashes.erase(std::unique(hashes.begin(), hashes.end()), hashes.end());
+  return hashes;
 }
 
 bool LedgerDraft::empties_mark(const CommandView& command) const {

@@ -24,6 +24,7 @@ class LedgerDraft {
   /// forgets the keys that it delists.
   [[nodiscard]] loads::LedgerChanges changes() const;
   [[nodiscard]] const loads::WrittenFields& streamed() const { return streamed_; }
+  [[nodiscard]] std::vector<std::uint64_t> streamed_keys() const;
 
  private:
   struct Standing {
@@ -38,7 +39,7 @@ class LedgerDraft {
   [[nodiscard]] Standing standing_of(std::string_view key) const;
   [[nodiscard]] bool empties_mark(const CommandView& command) const;
   void follow(const CommandView& command, const CommandResult& result);
-  /// Notes the fields that a batch outside a load is the first of its publisher's to write.
+  /// Notes the keys, and its publisher's fields, that a batch outside a load is the first to write.
   void note_stream(const Batch& batch, std::span<const CommandResult> results);
   /// The ledger keeps the day of a marked key's last write, which tells a later file whether it is still
   /// live.
@@ -56,7 +57,8 @@ class LedgerDraft {
   std::optional<loads::Sources> sources_;      ///< Once a batch has had a claim.
   std::map<std::uint64_t, Standing> changed_;  ///< By the key's hash.
   loads::WrittenFields streamed_;
-  std::vector<Command> consequences_;  ///< Of the batch in hand.
+  std::vector<std::uint64_t> streamed_keys_;  ///< Some come twice.
+  std::vector<Command> consequences_;         ///< Of the batch in hand.
 };
 
 }  // namespace kestrel::sequencer

@@ -27,12 +27,11 @@ void append_cells(csv::TableRow& row, std::string_view line, char separator) {
 
 }  // namespace
 
-std::vector<bool> price_flags(const Schema& schema) {
+std::vector<bool> rule_flags(const Schema& schema, const char* rule) {
   std::vector<bool> flags(schema.fields.size());
   if (schema.valuation.empty()) return flags;
   // A lone name iterates as a list of one.
-  for (const nlohmann::json& name :
-       nlohmann::json::parse(schema.valuation).value("price", nlohmann::json())) {
+  for (const nlohmann::json& name : nlohmann::json::parse(schema.valuation).value(rule, nlohmann::json())) {
     if (const auto field = name.is_string() ? schema.find(name.get<std::string>()) : std::nullopt)
       flags[*field] = true;
   }
@@ -44,7 +43,7 @@ RecordMaker::RecordMaker(const Source& source, const Schema& schema)
       schema_(schema),
       key_pattern_(source.key.pattern, RE2::Quiet),
       keys_(source),
-      is_price_(price_flags(schema)),
+      is_price_(rule_flags(schema, "price")),
       values_(schema.fields.size()),
       decimals_(schema.fields.size()) {
   for (std::size_t column = 0; column < source.columns.size(); ++column) {

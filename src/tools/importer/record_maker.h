@@ -13,8 +13,8 @@ namespace kestrel::importer {
 /// Fewer numbers may all be round by chance.
 inline constexpr std::size_t kNumbersThatShowDecimals = 20;
 
-/// For each field, whether the schema's valuation takes it for a price.
-std::vector<bool> price_flags(const Schema& schema);
+/// For each field, whether the schema's valuation names it under that rule.
+std::vector<bool> rule_flags(const Schema& schema, const char* rule);
 
 /// Each call throws InputError, which says how the row differs from the source.
 class RecordMaker {

@@ -29,7 +29,7 @@ constexpr std::size_t kCommonPercent = 85;
 CommonFactors::CommonFactors(const Schema& schema, const importer::FileRecords& file)
     : schema_(schema), file_(file) {
   static const RE2 kPriceName("(?i)(px.?)?(last|close|bid|ask|mid|settle(ment)?|nav)|.*(price?|px|kurs)");
-  const std::vector<bool> is_price = importer::price_flags(schema);
+  const std::vector<bool> is_price = importer::rule_flags(schema, "price");
   for (const FieldIndex field : file.fields) {
     if (schema.fields[field].type != FieldType::kTimestamp &&
         (is_price[field] || RE2::FullMatch(schema.fields[field].name, kPriceName)))
@@ -75,7 +75,7 @@ bool CommonFactors::is_common(std::span<const PriceChange> changes, const PriceC
 }
 
 void CommonFactors::check(const Checks& overruled) {
-  const std::vector<bool> is_price = importer::price_flags(schema_);
+  const std::vector<bool> is_price = importer::rule_flags(schema_, "price");
   for (auto& [index, changes] : columns_) {
     if (changes.empty()) continue;
     const Field& field = schema_.fields[index];

@@ -25,7 +25,7 @@ class FeedRecords {
 struct FeedView {
   FeedRecords& records;
   Schema schema;
-  loads::LoadState state;             ///< Only its day, its sources and, if asked for, its ledger.
+  loads::LoadState state;  ///< Only its day, sources and streamed keys, and if asked for, its ledger.
   std::vector<std::string> prefixes;  ///< Of the keys that this publisher may list and drop.
   std::vector<loads::Stream> streams;
 

@@ -67,6 +67,8 @@ FeedView LiveFeed::view(Ledger ledger) {
     const std::string streams = ask_text({"KESTREL.LEDGER", "STREAMS"});
     Reader streams_in(as_bytes(streams));
     view.streams = loads::read_streams(streams_in);
+    view.state.streams.predate_record = streams_in.bounded(1) == 1;
+    view.state.streams.keys = loads::WrittenKeys::read(streams_in);
   } catch (const Refusal& refusal) {
     throw InputError(fmt::format(
         "nothing was changed: the servers run release {}, and did not give their sources ({}). If that is an "

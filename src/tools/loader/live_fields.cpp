@@ -10,51 +10,71 @@
 namespace kestrel::loader {
 
 LiveFields::LiveFields(const SourcedFile& file, const FeedView& feed, const Checks& overruled)
-    : schema_(file.schema), holders_(schema_.fields.size()) {
+    : schema_(file.schema), feed_(feed), holders_(schema_.fields.size()) {
   if (!file.lists() || overruled.contains(Check::kStreams)) return;
-  const std::vector<bool> is_price = importer::price_flags(schema_);
-  for (const importer::SourceColumn& column : file.source.columns) {
-    const std::optional<FieldIndex> field = schema_.find(column.field);
-    if (!field) continue;
-    if (column.only_when_listing) {
-      if (*column.only_when_listing) holders_[*field].push_back({.why = "its column says only_when_listing"});
+  const std::vector<bool> is_price = importer::rule_flags(schema_, "price");
+  const std::vector<bool> is_status = importer::rule_flags(schema_, "status");
+  std::vector<FieldIndex> undeclared;
+  for (std::size_t at = 0; at < holders_.size(); ++at) {
+    const auto field = static_cast<FieldIndex>(at);
+    const auto column =
+        std::ranges::find(file.source.columns, schema_.fields[field].name, &importer::SourceColumn::field);
+    if (column != file.source.columns.end() && column->only_when_listing) {
+      if (column->only_when_listing == true)
+        holders_[field].push_back({.why = "its column says only_when_listing"});
       continue;
     }
-    for (const loads::Stream& stream : feed.streams) add_stream(stream, *field, is_price[*field]);
-    if (is_price[*field]) add_updaters(feed, *field);
-    std::ranges::stable_partition(holders_[*field], &Holder::is_sure);
+    undeclared.push_back(field);
+    const bool is_valued = is_price[field] || is_status[field];
+    for (const loads::Stream& stream : feed.streams) add_stream(stream, field, is_valued);
+    if (is_valued) add_updaters(field);
   }
+  for (const FieldIndex field : undeclared) add_dated(field, is_price);
+  for (std::vector<Holder>& holders : holders_) std::ranges::stable_partition(holders, &Holder::is_sure);
 }
 
-void LiveFields::add_stream(const loads::Stream& stream, FieldIndex field, bool is_price) {
+void LiveFields::add_stream(const loads::Stream& stream, FieldIndex field, bool is_valued) {
   const loads::StreamTerms& terms = stream.terms;
   const bool is_declared = std::ranges::count(terms.fields, schema_.fields[field].name) > 0;
   const bool is_recorded = stream.written.any();
   if ((!terms.fields.empty() && !is_declared) || (is_recorded && !stream.written[field])) return;
   const std::string name = terms.name.empty() ? "a publisher" : in_quotes(terms.name);
+  const WriteScope keys{terms.prefixes};
+  std::vector<Holder>& holders = holders_[field];
   if (is_declared || (is_recorded && !terms.is_occasional)) {
-    holders_[field].push_back({{terms.prefixes}, name + " streams that field"});
-  } else if (is_price) {
-    const char* doubt = is_recorded ? " has written that price, but is occasional"
-                                    : " may have streamed that price before the upgrade";
-    holders_[field].push_back({{terms.prefixes}, name + doubt, false});
+    holders.push_back({keys, name + " streams that field", true, true});
+  } else if (is_valued && is_recorded) {
+    holders.push_back({keys, name + " has written that field, but is occasional", false, true});
+  }
+  if (feed_.state.streams.predate_record && (is_valued || is_declared))
+    holders.push_back({keys, name + " may have streamed it before the upgrade", is_declared});
+}
+
+void LiveFields::add_dated(FieldIndex time, const std::vector<bool>& is_price) {
+  if (schema_.fields[time].type != FieldType::kTimestamp) return;
+  const bool dates_prices = importer::rule_flags(schema_, "price_time")[time];
+  for (std::size_t field = 0; field < holders_.size(); ++field) {
+    const bool is_followed = std::ranges::count(schema_.fields[time].follows, schema_.fields[field].name) > 0;
+    if (field != time && (is_followed || (dates_prices && is_price[field])))
+      std::ranges::copy(holders_[field], std::back_inserter(holders_[time]));
   }
 }
 
 /// Prices may also stream as files.
-void LiveFields::add_updaters(const FeedView& feed, FieldIndex field) {
-  for (const loads::SourceNumber number : feed.state.sources.numbers()) {
-    const std::optional<importer::Source> source = feed.readable_source(number);
-    if (source && source->role == importer::Role::kUpdates && !feed.state.sources[number].is_retired &&
+void LiveFields::add_updaters(FieldIndex field) {
+  for (const loads::SourceNumber number : feed_.state.sources.numbers()) {
+    const std::optional<importer::Source> source = feed_.readable_source(number);
+    if (source && source->role == importer::Role::kUpdates && !feed_.state.sources[number].is_retired &&
         std::ranges::count(source->columns, schema_.fields[field].name, &importer::SourceColumn::field) > 0)
       holders_[field].push_back(
-          {{}, "the source " + in_quotes(source->name) + " updates that price too", false});
+          {{}, "the source " + in_quotes(source->name) + " updates that field too", false});
   }
 }
 
 const std::string* LiveFields::why_left(std::string_view key, FieldIndex field, bool differs) const {
-  const auto holder =
-      std::ranges::find_if(holders_[field], [&](const Holder& it) { return it.keys.has_key(key); });
+  const auto holder = std::ranges::find_if(holders_[field], [&](const Holder& it) {
+    return it.keys.has_key(key) && (!it.is_by_key || feed_.state.streams.keys.may_have(loads::key_hash(key)));
+  });
   if (holder == holders_[field].end()) return nullptr;
   if (holder->is_sure || !differs) return &holder->why;
   throw LoadRefused(

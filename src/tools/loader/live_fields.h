@@ -9,7 +9,7 @@ namespace kestrel::loader {
 /// It rests on what the sources, the publishers' terms and the schema declare, and on what the log has shown.
 class LiveFields {
  public:
-  /// The file must outlive it.
+  /// The file and the view must outlive it.
   LiveFields(const SourcedFile& file, const FeedView& feed, const Checks& overruled);
 
   /// Why the file leaves this value of a key that it does not newly list, or null if it sets it. `differs`
@@ -22,12 +22,16 @@ class LiveFields {
     WriteScope keys;
     std::string why;
     bool is_sure = true;
+    bool is_by_key = false;  ///< It holds only keys that have been written outside loads.
   };
 
-  void add_stream(const loads::Stream& stream, FieldIndex field, bool is_price);
-  void add_updaters(const FeedView& feed, FieldIndex field);
+  void add_stream(const loads::Stream& stream, FieldIndex field, bool is_valued);
+  void add_updaters(FieldIndex field);
+  /// A time that dates another field stays whenever that does.
+  void add_dated(FieldIndex time, const std::vector<bool>& is_price);
 
   const Schema& schema_;
+  const FeedView& feed_;
   std::vector<std::vector<Holder>> holders_;  ///< By field.
 };
 

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "expected_failure.h"
 #include "tools/loader/test_feed.h"
 
 namespace kestrel::loader {
@@ -54,6 +55,7 @@ TEST_F(LiveValues, ListingAShareUndoesNoTick) {
 
 TEST_F(LiveValues, NorDoesChangingItsLotWhileItTicks) {
   tick("FX:B");
+  feed.commit({{"HSET", "EQ:A", "bid", "10"}});
   const auto load = feed.prepare(header + "EQ:A,2,10\n", "", {});
   tick();
   feed.send(load.plan, load.file.content);
@@ -85,9 +87,66 @@ TEST_F(LiveValues, AStreamMayReplaceWholeRecords) {
 }
 
 TEST_F(LiveValues, AStreamHoldsOnlyItsOwnKeys) {
+  tick();
+  tick("FX:B");
   feed.streams = {{{.name = "shares", .prefixes = {"EQ:"}}, only_bid()}};
   feed.load(later);
-  EXPECT_EQ(bids(), "10 22");
+  EXPECT_EQ(bids(), "11 22");
+}
+
+TEST_F(LiveValues, OnePriceThatWasMendedByHandFreezesNoOther) {
+  tick();
+  feed.restart();
+  feed.roll(later);
+  EXPECT_EQ(bids(), "11 22");
+}
+
+struct ManyLiveValues : LiveValues {
+  static loads::LoadState with_most_keys_streamed() {
+    std::vector<std::uint64_t> hashes;
+    while (hashes.size() < loads::WrittenKeys::kMost)
+      hashes.push_back(loads::key_hash(std::to_string(hashes.size())));
+    loads::LoadState state;
+    state.apply({.streamed_keys = hashes});
+    return state;
+  }
+  ManyLiveValues() : LiveValues(with_most_keys_streamed()) {}
+};
+
+TEST_F(ManyLiveValues, AreStillKeptOnceTheirKeysAreTooManyToRemember) {
+  tick();
+  feed.restart();
+  feed.roll(morning);
+  EXPECT_EQ(bids(), "11 20");
+}
+
+TEST_F(ManyLiveValues, FreezeNoKeyThatNoStreamWrites) {
+  tick();
+  feed.roll(later);
+  expect_failure("is frozen", [&] { EXPECT_EQ(bids(), "11 22") << "it is frozen"; });
+}
+
+TEST(LiveStates, APricesTimeStaysWithItAndAHaltIsAskedAbout) {
+  for (const bool follows : {false, true}) {
+    Schema schema = with_drop_mark(TestFeed::old_schema());
+    schema.valuation = fmt::format(R"({{"price": "close", "status": "name"{}}})",
+                                   follows ? "" : R"(, "price_time": "expiry")");
+    if (follows) schema.fields[schema.find("expiry").value()].follows = {"close"};
+    TestFeed feed(schema);
+    feed.declare(R"(name = "main"
+        key = { columns = ["Symbol"] }
+        columns = [{ header = "Symbol" }, { header = "Close", field = "close" }, { header = "At", field = "expiry" },
+                   { header = "Phase", field = "name" }])");
+    feed.load("Symbol,Close,At,Phase\nA,10,2025-02-24,open\n");
+    feed.commit({{"HSET", "A", "close", "11"}});
+    const std::string time = feed.get("A", "expiry");
+    feed.load("Symbol,Close,At,Phase\nA,10,2025-02-20,open\n");
+    EXPECT_EQ(feed.get("A", "expiry"), time) << follows;
+    feed.streams = {
+        {{.name = "halts", .is_occasional = true}, loads::FieldSet().set(schema.find("name").value())}};
+    EXPECT_EQ(objection_to([&] { feed.load("Symbol,Close,At,Phase\nA,11,,halted\n"); }),
+              Objection::kMayBeLive);
+  }
 }
 
 TEST_F(LiveValues, ASourceMaySayOtherwiseEitherWay) {
@@ -117,10 +176,11 @@ TEST_F(LiveValues, AMarkedKeyIsListedAfreshUnlessItWasWrittenToday) {
 }
 
 TEST_F(LiveValues, APriceThatMayBeLiveIsAskedAbout) {
+  feed.commit({{"HSET", "EQ:A", "bid", "10"}});
   feed.streams = {{{.name = "desk", .is_occasional = true}, only_bid()}};
   EXPECT_EQ(objection_to([&] { feed.load(later); }), Objection::kMayBeLive);
   feed.load(header + "EQ:A,2,10\n");
-  feed.streams.reset();
+  feed.streams.emplace();
   feed.declare(R"(name = "quotes"
       role = "updates"
       key = { columns = ["Symbol"] }
@@ -143,7 +203,8 @@ TEST_F(UpgradedLiveValues, NoPriceIsReplacedBeforeTheLogShowsWhatStreamsWrite) {
   feed.restart();
   EXPECT_EQ(objection_to([&] { feed.load(later); }), Objection::kMayBeLive);
   tick();
-  feed.load(later);
+  feed.load(morning);
+  EXPECT_EQ(objection_to([&] { feed.load(later); }), Objection::kMayBeLive);
   EXPECT_EQ(bids(), "11 20");
 }
 

@@ -210,7 +210,7 @@ TEST_F(Roll, ATickNeitherClearsAMarkNorRevivesARetiredKeyWithoutOne) {
   EXPECT_EQ(feed.listing(), "A B C NEW");
 }
 
-TEST(RetiredKeys, ComeBackMarkedHoweverManyFollowThem) {
+TEST(RetiredKeys, AreForgottenOldestFirstAndNeverMarkANewKey) {
   constexpr std::size_t kMost = 8192;
   const auto retired_on = [](int day) {
     return Listers{loads::Membership{0, loads::Day(std::chrono::days(day))}.id()};
@@ -225,12 +225,8 @@ TEST(RetiredKeys, ComeBackMarkedHoweverManyFollowThem) {
   TestFeed feed(with_drop_mark(TestFeed::old_schema()), state);
   feed.declare(closes_source("main"));
   feed.restart();
-  feed.commit({{"HSET", "GONE", "bid", "1"}, {"HSET", "NEW", "bid", "1"}});
-  feed.roll(closes_of("A"));
-  feed.send(plan_purge(0, std::nullopt, feed.view()));
-  EXPECT_EQ(feed.listing(), "A GONE* NEW");
-  feed.roll(closes_of("A GONE"));
-  EXPECT_EQ(feed.listing(), "A GONE NEW");
+  for (const std::string key : {"GONE", "NEW"}) feed.commit({{"HSET", key, "bid", "1"}});
+  EXPECT_EQ(feed.listing(), "GONE NEW");
 }
 
 TEST_F(Roll, APublisherThatReplacesAMarkedRecordKeepsItsMark) {
