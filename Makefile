@@ -35,24 +35,33 @@ CONFIGURE := cmake -S . -G Ninja --log-level=WARNING
 NINJA := ninja -j$(JOBS) -k 0
 CTEST := ctest -j$(JOBS) --output-on-failure \
   $(if $(PARTS),-R '^($(subst $() ,|,$(PARTS)))(_[0-9]+)?$$',--no-tests=error)
-# $(call sanitized,FOLDER,SANITIZERS,TARGETS). The plain build shows that each file compiles alone, so these join them.
-sanitized = CC=clang-16 CXX=clang++-16 $(CONFIGURE) -B $(1) -DKESTREL_SANITIZE=$(2) \
-  -DCMAKE_UNITY_BUILD=ON -DCMAKE_UNITY_BUILD_BATCH_SIZE=16 && $(NINJA) -C $(1) $(3)
+# Joined sources take half the time, since their headers are parsed once. A first build joins them. The tests' build
+# does not, so that a missing include shows and an edit compiles one file. Other targets keep what build/ has.
+JOINED := -DCMAKE_UNITY_BUILD=ON -DCMAKE_UNITY_BUILD_BATCH_SIZE=16
+JOINED_IF_FRESH := $(if $(wildcard build/build.ninja),,$(JOINED))
+BY_FILE := -DCMAKE_UNITY_BUILD=OFF -UCMAKE_UNITY_BUILD_BATCH_SIZE
+SHIPPED := kestrel kestrel_library kestrel_c_library kestrel_java kestrel_python
+# $(call sanitized,FOLDER,SANITIZERS,TARGETS)
+sanitized = CC=clang-16 CXX=clang++-16 $(CONFIGURE) -B $(1) -DKESTREL_SANITIZE=$(2) $(JOINED) \
+  && $(NINJA) -C $(1) $(3)
 
 .PHONY: all setup programs everything test lint tidy unit seeds ioredis tool-tests packages \
         end-to-end real-time real-time-unit package-tests \
         sanitize sanitized-program sanitized-build sanitized-unit sanitized-end-to-end sanitized-real-time \
         sanitized-real-time-unit fuzz-build fuzz races planted-changed planted-bugs upgrades release-samples demo package clean
 
-all: setup
-	$(CONFIGURE) -B build
+all:
+	@tools/install-packages build
+	$(CONFIGURE) -B build $(JOINED_IF_FRESH)
 	ninja -C build -j$(JOBS) kestrel kestrel-lab
 
 setup:
-	@tools/install-packages
+	@tools/install-packages build release test
+	@# The checks ask git for the tree's files, and an archive has no repository.
+	@test -e .git || (git init --quiet && git add --all)
 
 programs: setup
-	$(CONFIGURE) -B build
+	$(CONFIGURE) -B build $(BY_FILE)
 	$(NINJA) -C build programs
 
 everything: programs
@@ -90,11 +99,14 @@ real-time: programs
 real-time-unit: everything
 	$(CTEST) --test-dir build -L real_time
 
-packages: programs
-	packaging/build-packages
+# From joined sources, as in a fresh clone, so that this way of building is tested too.
+packages: setup
+	$(CONFIGURE) -B build/joined $(JOINED)
+	$(NINJA) -C build/joined $(SHIPPED) kestrel-lab
+	cmake/slot packaging/build-packages build/joined
 
 # One at a time, since each compiles on every core.
-package-tests: packages
+package-tests: programs packages
 	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) $(call pytest,0,packaged)
 
 sanitize:
@@ -152,7 +164,11 @@ release-samples: everything
 demo: all
 	@$(PYTHON) tools/demo.py
 
-package: packages
+package:
+	@tools/install-packages build release
+	$(CONFIGURE) -B build $(JOINED_IF_FRESH)
+	$(NINJA) -C build $(SHIPPED)
+	packaging/build-packages build
 
 clean:
 	rm -rf build

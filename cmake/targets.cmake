@@ -26,6 +26,9 @@ add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initialize
 if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
   # GCC 12 raises these falsely inside std::string and std::variant.
   add_compile_options(-Wno-restrict -Wno-maybe-uninitialized)
+  if(CMAKE_UNITY_BUILD)
+    add_compile_options(-w)  # Joining raises false ones, and the build by file shows the true ones.
+  endif()
 endif()
 # A joined source names its files by absolute paths, which would otherwise keep checkouts from sharing ccache.
 add_compile_options(-fmacro-prefix-map=${PROJECT_SOURCE_DIR}/=)

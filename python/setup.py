@@ -13,11 +13,15 @@ PROJECT = Path(__file__).resolve().parent.parent
 
 
 class BuildWithCMake(build_ext):  # type: ignore[misc]
-    def build_extension(self, extension: Extension) -> None:
+    def compile(self) -> Path:
         build = Path(self.build_temp).resolve()
         settings = ["-DKESTREL_TERMINAL_ONLY=ON", f"-DPython_EXECUTABLE={sys.executable}"]
         subprocess.run(["cmake", "-S", PROJECT, "-B", build, "-G", "Ninja", *settings], check=True)
         subprocess.run(["cmake", "--build", build, "--target", "kestrel_python"], check=True)
+        return build
+
+    def build_extension(self, extension: Extension) -> None:
+        build = Path(os.environ.get("KESTREL_BUILT") or self.compile())  # `make package` has built it.
         module = Path(self.get_ext_fullpath(extension.name))
         os.makedirs(module.parent, exist_ok=True)
         self.copy_file(str(build / "python" / "kestrel" / module.name), str(module))
