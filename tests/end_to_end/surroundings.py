@@ -33,6 +33,12 @@ def descendants(process):
                 yield from descendants(child)
 
 
+def end_what_is_left(but):
+    for process in set(descendants(os.getpid())) - {but}:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(process, signal.SIGKILL)
+
+
 @pytest.fixture(scope="session", autouse=True)
 def stall_probe(request):
     """Pins this worker, and all that it starts, so that a greedy test can starve only a few others."""
@@ -46,15 +52,13 @@ def stall_probe(request):
 def folder_of_the_file(request, tmp_path_factory, stall_probe):
     """Temporary folders are in memory, where no other test holds up a sync, unless the disk is on trial."""
     folder = tmp_path_factory.getbasetemp()
-    with contextlib.ExitStack() as after:
-        if not request.node.get_closest_marker("on_disk"):
-            enter_mount_namespace()
-            run("mount", "-t", "tmpfs", "-o", "mode=700", "none", folder)
-            after.callback(run, "umount", "--lazy", folder)
-        yield folder
-        for left_behind in set(descendants(os.getpid())) - {stall_probe.process.pid}:
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(left_behind, signal.SIGKILL)
+    # The file's own finalizers run after all its fixtures have ended. This fixture's might run before.
+    if not request.node.get_closest_marker("on_disk"):
+        enter_mount_namespace()
+        run("mount", "-t", "tmpfs", "-o", "mode=700", "none", folder)
+        request.node.addfinalizer(lambda: run("umount", "--lazy", folder))
+    request.node.addfinalizer(lambda: end_what_is_left(but=stall_probe.process.pid))
+    return folder
 
 
 @pytest.hookimpl(hookwrapper=True)

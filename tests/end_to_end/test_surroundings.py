@@ -24,6 +24,28 @@ def test_fails(tmp_path):
     holder.stdout.readline()
     assert False
 """
+SHARING = """
+import subprocess
+import pytest
+
+@pytest.fixture(scope="module")
+def shared(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("shared")
+    with subprocess.Popen("cat", stdin=subprocess.PIPE) as server:
+        yield
+    assert server.returncode == 0 and folder.exists()
+
+def test_uses_it(shared): pass
+def test_does_not(): pass
+"""
+
+
+def output_of(tests, tmp_path):
+    (tmp_path / "test_probed.py").write_text(tests)
+    paths = f"{ROOT}/tests:{ROOT}/tests/end_to_end"
+    settings = {"PYTHONPATH": paths, "NOTES": str(tmp_path), "KESTREL_FAILURES": str(tmp_path / "kept")}
+    command = sys.executable, "-m", "pytest", "-p", "surroundings", f"--basetemp={tmp_path}/base"
+    return run(*command, cwd=tmp_path, env=os.environ | settings, check=False).stdout
 
 
 def is_free(lock):
@@ -36,15 +58,15 @@ def is_free(lock):
 
 
 def test_a_failed_test_in_memory_leaves_its_logs_and_no_process(tmp_path):
-    (tmp_path / "test_probed.py").write_text(PROBED)
-    paths = f"{ROOT}/tests:{ROOT}/tests/end_to_end"
-    settings = {"PYTHONPATH": paths, "NOTES": str(tmp_path), "KESTREL_FAILURES": str(tmp_path / "kept")}
-    command = sys.executable, "-m", "pytest", "-p", "surroundings", f"--basetemp={tmp_path}/base"
-    said = run(*command, cwd=tmp_path, env=os.environ | settings, check=False).stdout
+    said = output_of(PROBED, tmp_path)
     assert "1 failed" in said and re.search(r"The longest stall of cores [\d, ]+ was \d+ ms", said)
     assert [log.read_text() for log in (tmp_path / "kept").rglob("s1.log")] == ["last words"]
     assert (tmp_path / "disk").read_text() == "tmpfs\n" and not any((tmp_path / "base").iterdir())
     wait_until(lambda: is_free(tmp_path / "lock"), "the end of what the test left running")
+
+
+def test_what_a_file_shares_ends_in_good_order_first(tmp_path):
+    assert "= 2 passed in " in output_of(SHARING, tmp_path)
 
 
 def test_the_probe_tells_of_a_stall_once():
