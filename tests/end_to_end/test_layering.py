@@ -50,7 +50,9 @@ def test_a_part_sees_only_the_headers_of_what_it_links(tree):
 
 @pytest.mark.parametrize("reader", ["importer", "loader"])
 def test_nothing_that_reads_a_load_sees_the_guesses(tree, reader):
-    probe = min((tree / "src/tools" / reader).glob("*.cpp"))
+    probe = min(
+        file for file in (tree / "src/tools" / reader).glob("*.cpp") if not file.stem.endswith("_test")
+    )
     header = "tools/drafting/draft_source.h"
     assert (tree / "src" / header).is_file()
     probe.write_text(f'#include "{header}"\n')
