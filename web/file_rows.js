@@ -12,8 +12,8 @@ function rolesRow(columns, choices) {
 function fileRow(row, columns, review, asked, choices) {
   const question = asked.get(row.id) ?? { id: row.id, choices: review.line_choices, choice: choices[row.id] ?? row.is };
   const symbol = row.cells[columns.findIndex(({ choice, assumed }) => (choice ?? assumed) === "symbol")]?.trim();
-  const aliasId = `alias ${symbol}`;
-  const aliased = symbol && row.is !== "header";
+  const aliasId = row.alias_id;
+  const aliased = symbol && aliasId;
   const alias = asked.get(aliasId) ?? { id: aliasId, choices: [], choice: choices[aliasId] };
   return make(
     "tr",

@@ -13,14 +13,16 @@ let chosen = {};
 let mostRows = ROWS_AT_FIRST;
 const places = new Map(); // Questions stay in the order in which they first came, whatever is answered.
 const drawnAs = new WeakMap();
+let inUse = null; // The menu that the trader has opened, and has yet to choose from.
 
-/** Keeps each child that has not changed, so that a new review takes no open menu or half-made click from the trader. */
+/** Keeps each child that has not changed, or whose menu is in use, so that a new review takes no half-made choice from the trader. */
 function redraw(parent, children) {
   const values = (child) => [...child.querySelectorAll("select, input")].map(({ value }) => value).join("\n");
   const old = [...parent.children];
   for (const [at, child] of children.entries()) {
     drawnAs.set(child, child.outerHTML);
     if (!old[at]) parent.append(child);
+    else if (old[at].contains(inUse)) continue;
     else if (drawnAs.get(old[at]) !== drawnAs.get(child) || values(old[at]) !== values(child)) old[at].replaceWith(child);
   }
   for (const child of old.slice(children.length)) child.remove();
@@ -93,7 +95,7 @@ export function holdReview() {
 
 export function forgetReview() {
   holdReview();
-  review = null;
+  review = inUse = null;
   places.clear();
   element("find-row").value = "";
   mostRows = ROWS_AT_FIRST;
@@ -116,7 +118,14 @@ export function listenToReview({ choose, confirm, find }) {
     event.stopPropagation();
     find();
   });
+  for (const event of ["pointerdown", "keydown"]) panel.addEventListener(event, ({ target }) => target.matches("select") && (inUse = target), true);
+  panel.addEventListener("focusout", ({ target }) => {
+    if (target !== inUse) return;
+    inUse = null;
+    setTimeout(() => review && draw(chosen)); // Once the focus has arrived elsewhere.
+  });
   panel.addEventListener("change", ({ target: { dataset, value } }) => {
+    inUse = null;
     const currency = value === OTHER_CASH && prompt("The currency's three letters, such as EUR");
     if (value !== OTHER_CASH) choose(dataset.id, value.trim());
     else if (/^[a-z]{3}$/i.test(currency)) choose(dataset.id, `cash ${currency.toUpperCase()}`);

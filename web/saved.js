@@ -42,3 +42,10 @@ export function forget(portfolio) {
   put(sessionStorage, "own", null);
   if (readTimes(lastSaved()).some((time) => readTimes(portfolio).includes(time))) localStorage.removeItem("last");
 }
+
+/** The names under which portfolios were confirmed in this browser, to be offered again. */
+export const confirmedNames = () => JSON.parse(localStorage.getItem("names")) ?? [];
+
+export function keepName(name) {
+  put(localStorage, "names", [...new Set([name, ...confirmedNames()])]);
+}

@@ -53,7 +53,11 @@ def valuer(feed, folder):
 @pytest.mark.parametrize("through_daemon", [False, True])
 def test_a_file_is_confirmed_once_and_then_asks_only_about_what_is_new(make_feed, tmp_path, through_daemon):
     feed = make_feed()
-    value, today = valuer(feed, tmp_path), EXPORT.format(more="", total="10,400.00")
+    unnamed, today = valuer(feed, tmp_path), EXPORT.format(more="", total="10,400.00")
+
+    def value(text, *options):
+        return unnamed(text, "--portfolio", "Joint", *options)
+
     with Daemon(feed, tmp_path) if through_daemon else contextlib.nullcontext():
         first = value(today)
         assert first.returncode == 4 and first.stdout.startswith("UNCONFIRMED total 10,648.75 USD")
@@ -70,6 +74,11 @@ def test_a_file_is_confirmed_once_and_then_asks_only_about_what_is_new(make_feed
         assert value(today).returncode == 4
         done = value(today, *confirm, "--set", SHORT)
         assert done.returncode == 0 and done.stdout.startswith("Total 10,648.75 USD"), done.stdout
+        assert value(today).returncode == 0
+        for options in [], ["--portfolio", "Pension"]:
+            other = unnamed(today, *options)
+            assert other.returncode == 4 and "--set 'line 6=CHOICE'" in other.stdout
+            assert "Side:Short" not in other.stdout and ("has no name" in other.stdout) == (not options)
 
     tomorrow = value(
         today.replace("04:15", "09:30").replace("$500.00", "$600.00").replace("10,400", "10,500")
@@ -93,6 +102,8 @@ def test_a_firm_confirms_once_for_all_its_desks(make_feed, tmp_path):
     firms = feed.terminal_config.parent / "layouts"
     firms.mkdir()
     layout.rename(firms / layout.name)
+    assert "--set Day:Mon=CHOICE" in value(text).stdout.replace("'", "")
+    (firms / layout.name).write_text(printed.stdout.partition("[asks]")[0])
     assert value(text).stdout.startswith("Total 102.50 USD")
     with Daemon(feed, tmp_path) as daemon:
         assert daemon.call("/v1/value", text)[1]["layout"] == "ours"
@@ -110,14 +121,15 @@ def test_what_is_confirmed_over_http_serves_streams_and_the_command(make_feed, t
         assert questions["Sell Qty"]["choice"] is None and questions["alias k0010"]["choices"] == ["K0010"]
         choices = {"Buy Qty": "quantity", "Sell Qty": "subtract", "alias k0010": "K0010"}
         chosen = form(holdings=text, choices=json.dumps(choices))
-        preview = daemon.call("/v1/value", *chosen)[1]
+        preview = daemon.call("/v1/value?portfolio=A", *chosen)[1]
         assert preview["reading"] == "unconfirmed" and preview["totals"][0]["value"] == "41.00"
-        confirmed = daemon.call(f"/v1/value?confirm={preview['confirm']}", *chosen)[1]
+        confirmed = daemon.call(f"/v1/value?portfolio=A&confirm={preview['confirm']}", *chosen)[1]
         assert confirmed["saved"] and not confirmed["partial"]
-        with daemon.open("/v1/value/watch", text.replace("5", "9")) as lines:
+        with daemon.open("/v1/value/watch?portfolio=A", text.replace("5", "9")) as lines:
             update = next_update(lines, lambda update: update["state"] == "live")
         assert update["reading"] == "layout" and update["totals"][0]["value"] == "82.00"
-    assert valuer(feed, tmp_path)(text).stdout.startswith("Total 41.00 USD")
+        assert daemon.call("/v1/value?portfolio=B", text)[1]["partial"]
+    assert valuer(feed, tmp_path)(text, "--portfolio", "A").stdout.startswith("Total 41.00 USD")
 
 
 def test_a_files_names_are_held_against_the_feeds_even_if_those_are_not_shown(make_feed, tmp_path):

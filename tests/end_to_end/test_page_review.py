@@ -36,6 +36,11 @@ class Review(Page):
         self.browser.execute_script("arguments[0].dispatchEvent(new Event('pointerdown'))", menu)
         Select(menu).select_by_value(choice)
 
+    def name(self, name):
+        field = self.find("#portfolio-name")
+        wait_until(lambda: field.get_attribute("value") == "", "a file with no name")
+        field.send_keys(name, Keys.ENTER)
+
     def is_open(self, name):
         return self.control(name).get_attribute("value") == ""
 
@@ -64,8 +69,6 @@ def feed(make_module_feed):
 @pytest.fixture
 def daemon(feed, tmp_path):
     with Daemon(feed, tmp_path / "state") as daemon:
-        # Names that came later could change a row between the two steps of a choice on it.
-        wait_until(lambda: daemon.call("/v1/read?key=AAPL")[0] == 200, "the names")
         yield daemon
 
 
@@ -103,6 +106,53 @@ def test_a_short_in_one_portfolio_is_a_question_in_another(page):
     page.choose("#holdings", "Book\nSymbol,Shares\nBRK.B,1\nMSFT,10\n")
     page.shows_unconfirmed("2,300.00")
     assert page.is_open("Line 4")
+
+
+def test_a_later_file_gets_the_choices_of_its_name_and_inherits_no_name(page):
+    page.open("Symbol,Shares\nAAPL,50\nCASH,700\n", "Check how")
+    page.pick("Line 3", "owed USD")
+    page.name("Fund <b>A")
+    page.confirm("4,300.00")
+    page.choose("#holdings", "Symbol,Shares\nAAPL,60\nCASH,800\n")
+    page.shows_unconfirmed("6,800.00")
+    assert page.is_open("Line 3") and page.find("#portfolio-name").get_attribute("value") == ""
+    assert page.find("#portfolio-names option").get_attribute("value") == "Fund <b>A"
+    page.name("Fund <b>A")
+    page.shows("5,200.00")
+    page.reload("saved copy")
+    page.shows("5,200.00")
+
+
+def test_two_rows_of_one_symbol_have_an_alias_each(page):
+    page.open("Instr,Pos\nBRK.B,1\nSAN,10\nSAN,100\n", "Check how")
+    for line, key, total in [(3, "MSFT", "2,300.00"), (4, "AAPL", "12,300.00")]:
+        page.control(f"Line {line}")
+        page.find(f'input[data-id="alias line {line}"]').send_keys(key, Keys.ENTER)
+        page.shows_unconfirmed(total)
+    page.confirm("12,300.00")
+
+
+def test_a_menu_in_use_outlasts_a_name_that_changes_its_row(page, feed):
+    feed.redis().hset("LATE", mapping={"last": "10", "currency": "USD", "name": "Late Corp"})
+    page.open("Symbol,Name,Quantity\nAAPL,Apple,1\nLATE,Late Corp,2\n", "Check how")
+    page.shows_unconfirmed("120.00")
+    wait_until(page.find("#confirm").is_enabled, "the names")
+    menu = page.control("Line 3")
+    page.browser.execute_script("arguments[0].dispatchEvent(new Event('pointerdown'))", menu)
+    feed.redis().hset("LATE", "name", "Another Company")
+    page.wait_for("1 question is open")
+    Select(menu).select_by_value("minus")
+    page.confirm("80.00")
+
+
+def test_a_file_that_is_opened_again_keeps_its_options(page):
+    page.open("Symbol,Quantity\nAAPL,5\n", "Read as the standard format")
+    page.find("#options summary").click()
+    page.find("[name=currency]").send_keys("USD", Keys.TAB)
+    page.reload("saved copy")
+    page.choose("#holdings", "Symbol,Quantity\nAAPL,5\n")
+    wait_until(lambda: "saved copy" not in page.find("#read-at").text, "the new copy")
+    assert page.find("#options summary").text == "Options (1)"
 
 
 def test_short_cash_is_owed_and_a_count_on_a_short_row_is_not_ignored(page):
@@ -176,8 +226,10 @@ def test_a_title_and_a_trailer_are_skipped(page, title):
     page.open(f"{title}\nSymbol,Quantity\nAAPL,1\nMSFT,1\nBRK.B,1\nTRAILER,3\n", "Check how")
     page.pick("Line 1", "skip")
     page.pick("Line 6", "skip")
+    page.name("Book")
     page.confirm("600.00")
     page.choose("#holdings", f"{title}\nSymbol,Quantity\nAAPL,2\nMSFT,1\nTRAILER,2\n")
+    page.name("Book")
     page.shows("400.00")
 
 
@@ -197,8 +249,10 @@ def test_aliases_are_typed_or_taken_from_the_near_matches(page):
         wait_until(lambda: page.browser.find_elements(By.CSS_SELECTOR, f'button[value="{key}"]'))[0].click()
         page.shows_unconfirmed(total)
     page.control("The feed's key for mine").send_keys("AAPL", Keys.ENTER)
+    page.name("Mine")
     page.confirm("1,100.00")
     page.choose("#holdings", "Symbol,Quantity\nBRK/B,2\nmine,1\n")
+    page.name("Mine")
     page.shows("700.00")
 
 

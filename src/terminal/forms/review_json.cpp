@@ -34,12 +34,13 @@ ordered_json question_json(const valuation::Question& question) {
 
 ordered_json review_json(const valuation::Review& review) {
   ordered_json rows = ordered_json::array();
-  for (const auto& [row, table, use] : review.rows) {
+  for (const auto& [row, table, use, alias_id] : review.rows) {
     rows.push_back({{"id", "line " + std::to_string(row.line)},
                     {"line", row.line},
                     {"cells", row.cells},
                     {"table", number_or_null(table)},
-                    {"is", use}});
+                    {"is", use},
+                    {"alias_id", text_or_null(alias_id)}});
   }
   ordered_json questions = ordered_json::array();
   std::ranges::transform(review.questions, std::back_inserter(questions), question_json);

@@ -46,16 +46,18 @@ TEST(RowChoices, PassToNoOtherPortfolio) {
     ASSERT_FALSE(desk.last.partial()) << choice;
     EXPECT_EQ(desk.value(other), "unconfirmed 3000 USD") << choice;
     EXPECT_EQ(desk.confirm(other, {{"line 3", "count"}}), "3000 USD");
-    EXPECT_EQ(desk.value("Symbol,Shares / CCC,10 / BBB,50"), "2000 USD");
+    EXPECT_EQ(desk.value("Symbol,Shares / CCC,10 / BBB,50"), "unconfirmed 2000 USD");
     EXPECT_EQ(desk.value(own), total);
   }
 }
 
 TEST(RowChoices, CashKeepsItsCurrencyAsItsAmountChanges) {
-  Desk desk;
+  Desk desk = named_desk();
   EXPECT_EQ(desk.confirm("Symbol,Qty / AAA,1 / CASH,500", {{"line 3", "cash EUR"}}), "500 EUR; 10 USD");
   EXPECT_EQ(desk.value("Symbol,Qty / AAA,1 / CASH,400"), "400 EUR; 10 USD");
-  EXPECT_EQ(desk.value("Symbol,Qty / AAA,2 / CASH,400"), "unconfirmed 400 EUR; 20 USD");
+  EXPECT_EQ(desk.value("Symbol,Qty / BBB,2 / CASH,400"), "400 EUR; 40 USD");
+  desk.file.portfolio = "another";
+  EXPECT_THAT(desk.value("Symbol,Qty / AAA,2 / CASH,400"), StartsWith("unconfirmed"));
   EXPECT_THAT(desk.value("Symbol,Qty / BBB,2 / CASH,400"), StartsWith("unconfirmed"));
 }
 
@@ -75,7 +77,7 @@ TEST(RowChoices, ThatWereSavedWithNoPortfolioAskAgain) {
 }
 
 TEST(RowChoices, CashFollowsItsSideAndItsAccount) {
-  Desk desk;
+  Desk desk = named_desk();
   EXPECT_EQ(desk.confirm("Symbol,Side,Qty / AAA,Long,10 / USD,Long,5", {{"line 3", "cash USD"}}), "105 USD");
   const std::string owing = "Symbol,Side,Qty / AAA,Long,10 / USD,Short,5";
   EXPECT_EQ(desk.confirm(owing), "'Side:Short' is still open");
@@ -89,12 +91,14 @@ TEST(RowChoices, ARuleForSecuritiesNeitherShrinksNorDropsCash) {
   EXPECT_EQ(Desk().confirm("Symbol,Qty,Market / AAA,1000,X / USD,500,X",
                            {{"Market", "listed"}, {"Market:X", "times 0.01"}, {"line 3", "cash USD"}}),
             "partial 100 USD");
-  Desk desk;
+  Desk desk = named_desk();
   const std::string text = "Symbol,Quantity,Broker / AAA,10,Mine / BBB,100,- / Cash USD,500,";
   ASSERT_EQ(desk.confirm(text, {{"Broker", "listed"}, {"Broker:-", "skip"}, {"Broker:Mine", "count"}}),
             "600 USD");
-  EXPECT_EQ(desk.value(text + "-"), "unconfirmed 600 USD");
-  EXPECT_EQ(desk.confirm(text + "-", {{"line 4", "cash USD"}}), "600 USD");
+  EXPECT_EQ(desk.value(text + "-"), "600 USD");
+  desk.file.portfolio = "another";
+  EXPECT_EQ(desk.confirm(text + "-", {{"Broker:-", "skip"}}), "'line 4' is still open");
+  EXPECT_EQ(desk.confirm(text + "-", {{"Broker:-", "skip"}, {"line 4", "cash USD"}}), "600 USD");
 }
 
 TEST(RowChoices, AFilterLetsNoOtherCashOrBlankRowIn) {
@@ -113,7 +117,7 @@ TEST(RowChoices, AFilterLetsNoOtherCashOrBlankRowIn) {
 }
 
 TEST(RowChoices, CashThatMovesBelowATitleOfShortsIsAQuestion) {
-  Desk desk;
+  Desk desk = named_desk();
   EXPECT_EQ(desk.confirm("Symbol,Qty / AAA,10 / USD,5 / Shorts / BBB,1",
                          {{"line 3", "cash USD"}, {"line 4", "minus below"}}),
             "85 USD");
@@ -304,7 +308,7 @@ TEST(Evidence, AShippedLayoutExcusesNothing) {
 }
 
 TEST(Evidence, CashThatIsSplitOrCutIsNotCounted) {
-  Desk desk;
+  Desk desk = named_desk();
   const std::string held = "Stock,Holding,Note / AAA,10, / Cash USD,";
   ASSERT_EQ(desk.confirm(held + "500,", {{"Note", "free"}}), "600 USD");
   EXPECT_EQ(desk.value(held + "\"12,500.00\"\n"), "12600 USD");
@@ -388,7 +392,7 @@ TEST(RowChoices, ATitleWithASumOrAboveTheHeaderIsHeldToItsPlaceToo) {
 }
 
 TEST(Evidence, CashIsNotCountedInAnotherUnitThanItsAmountHas) {
-  Desk desk;
+  Desk desk = named_desk();
   const std::string held = "Symbol,Qty,Value / AAA,1,10 / Cash EUR,,";
   ASSERT_EQ(desk.confirm(held + "€500"), "500 EUR; 10 USD");
   for (const char* amount : {"$540", "500p", "50%"})
@@ -398,14 +402,14 @@ TEST(Evidence, CashIsNotCountedInAnotherUnitThanItsAmountHas) {
 }
 
 TEST(Evidence, ForeignCashIsNotWorthItsConvertedValue) {
-  Desk desk;
+  Desk desk = named_desk();
   const std::string priced = "Symbol,Qty,Price,Value / AAA,1,10,10 / EUR,";
   ASSERT_EQ(desk.confirm(priced + "100,1.1,110", {{"line 3", "cash EUR"}}), "100 EUR; 10 USD");
-  EXPECT_EQ(desk.value(priced + ",1.1,110"), "partial 10 USD");
+  EXPECT_EQ(desk.confirm(priced + ",1.1,110", {{"line 3", "cash EUR"}}), "partial 10 USD");
   const std::string based = "Symbol,Qty,Value (base) / AAA,1,10 / JJJ,10,170 / JPY,";
   ASSERT_EQ(desk.confirm(based + "15000,100", {{"line 4", "cash JPY"}, {"Value (base)", "converted value"}}),
             "40000 JPY; 10 USD");
-  EXPECT_EQ(desk.value(based + ",100"), "partial 25000 JPY; 10 USD");
+  EXPECT_EQ(desk.confirm(based + ",100", {{"line 4", "cash JPY"}}), "partial 25000 JPY; 10 USD");
 }
 
 TEST(RowChoices, ASkippedLineHidesNoLaterHolding) {
@@ -414,9 +418,10 @@ TEST(RowChoices, ASkippedLineHidesNoLaterHolding) {
                                        {"KO,-,60,-", "KO,,60,600"},
                                        {"Cash,,,", "Cash,,,#REF!"},
                                        {"Girokonto,,,500", "Girokonto,,,900"}}) {
-    Desk desk;
+    Desk desk = named_desk();
     ASSERT_EQ(desk.confirm(head + "AAA,1,10,10 / " + skipped, {{"line 3", "skip"}}), "10 USD");
     EXPECT_EQ(desk.value(head + "AAA,2,10,20 / " + skipped), "20 USD");
+    if (std::string_view(skipped).starts_with("Girokonto")) desk.file.portfolio = "another";
     EXPECT_EQ(desk.confirm(head + "BBB,1,20,20 / " + later), "'line 3' is still open") << later;
   }
 }
@@ -428,10 +433,12 @@ TEST(Evidence, ASavedDecimalPointYieldsToAFilesCommas) {
 }
 
 TEST(RowChoices, DollarsPassToNoOtherCountry) {
-  Desk desk;
+  Desk desk = named_desk();
   const std::string head = "Symbol,Qty,Value / ";
   ASSERT_EQ(desk.confirm(head + "AAA,10,$100 / Cash,,$500"), "600 USD");
   EXPECT_EQ(desk.value(head + "BBB,10,$200 / Cash,,$500"), "700 USD");
+  EXPECT_EQ(desk.value(head + "AAA,10,$100 / Cash,,HK$500"), "partial 100 USD");
+  desk.file.portfolio = "another";
   for (const char* rows : {"BHP,10,$400 / Cash,,$500", "AAA,10,$100 / Cash,,HK$500"})
     EXPECT_THAT(desk.value(head + rows), StartsWith("unconfirmed")) << rows;
 }
@@ -480,7 +487,7 @@ TEST(Evidence, CashOnANarrowLineMayStandBeforeItsColumn) {
 }
 
 TEST(Evidence, CashThatReadsTwoWaysIsAQuestion) {
-  Desk desk;
+  Desk desk = named_desk();
   const std::string head = "Symbol\tQty\tValue / EEE\t1\t5 / Cash EUR\t\t";
   ASSERT_EQ(desk.confirm(head + "500"), "505 EUR");
   EXPECT_EQ(desk.value(head + "12.500"), "unconfirmed 12505 EUR");
@@ -522,7 +529,7 @@ TEST(RowChoices, ASubtitleOfShortsNegatesNoLaterLongs) {
 }
 
 TEST(Evidence, ThePriceOfCashIsNotItsAmount) {
-  Desk desk;
+  Desk desk = named_desk();
   const std::string cut = "Symbol,Qty,Price,Day Change,Value / AAA,10,$10,$2,$100 / Cash,,$1.00,$1.25,";
   ASSERT_EQ(desk.confirm(cut + "$500", {{"Day Change", "free"}}), "600 USD");
   EXPECT_EQ(desk.value(cut), "partial 100 USD");
@@ -531,13 +538,14 @@ TEST(Evidence, ThePriceOfCashIsNotItsAmount) {
 }
 
 TEST(Evidence, SplitCashOfAnySpellingIsNotCounted) {
-  Desk desk;
+  Desk desk = named_desk();
   const std::string held = "Symbol,Qty,Value / EEE,1,5 / Cash EUR,,";
   ASSERT_EQ(desk.confirm(held + "500\n"), "505 EUR");
   for (const char* amount : {"12,500€", "12,500-", "1,25,000", "1.200,50", "12,50", "(12,500)", "1 200,50"})
     EXPECT_THAT(desk.value(held + amount + "\n"), testing::ContainsRegex("^(partial|unconfirmed) 5 EUR"))
         << amount;
-  EXPECT_EQ(desk.confirm("Symbol,Qty,Value / EEE,1,5 / Cash EUR,300,500\n"), "partial 5 EUR");
+  EXPECT_EQ(desk.confirm("Symbol,Qty,Value / EEE,1,5 / Cash EUR,300,500\n", {{"line 3", "cash EUR"}}),
+            "partial 5 EUR");
 }
 
 TEST(Evidence, TheEndOfAWordNamesNoDollar) {

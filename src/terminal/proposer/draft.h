@@ -10,6 +10,7 @@ inline constexpr const char* kSpellingId = "spelling";
 inline constexpr const char* kRepeatedTablesId = "repeated tables";
 inline constexpr const char* kNearMatches = "near matches";
 inline constexpr const char* kAsWritten = "as written";
+inline constexpr const char* kChosenElsewhere = "the choice on it was made for another file";
 
 struct Draft {
   valuation::FileReader& reader;
@@ -39,17 +40,14 @@ struct Draft {
 
 /// Whether the feed has the symbol of the row with this index.
 bool is_listed(Draft& draft, std::size_t index);
-/// The row's own rule, or else its wording's, or null.
-const valuation::Rule* rule_of(const valuation::Layout& layout, const valuation::RowReading& use);
-/// Whether a row with this symbol was chosen to count as it stands, in any portfolio. Or else just such a
-/// row.
-bool was_counted(const valuation::Layout& layout, const std::string& symbol,
-                 const valuation::RowIdentity* like = nullptr);
-/// Also if one of its values leaves it out.
-bool is_line_of_cash(const valuation::Layout& layout, const valuation::RowReading& use);
 /// For the row's wording if it would mean the same in any portfolio, and otherwise for the row alone.
 void set_rule(Draft& draft, std::size_t index, const Guess& guess);
 void set_own_rule(Draft& draft, std::size_t index, const Guess& guess);
+void forget_own_rule(Draft& draft, std::size_t index);
+/// A choice that all the rows of one wording have holds as their amounts change.
+void join_choices_on_rows_alike(Draft& draft);
+/// An empty key removes the row's alias.
+void set_alias(Draft& draft, std::size_t index, const std::string& key);
 /// Asks whether a holding is to stay as it is read, unless its owner has chosen so or a check has left it
 /// out.
 void reopen_row(Draft& draft, std::size_t index, const char* why);

@@ -70,6 +70,11 @@ void guess_lines(Draft& draft) {
                     use.place.table < draft.base.tables.size(), index < end_of_holdings});
     if (!use.identity && starts_lots(draft, index))
       guess = {{.effect = Effect::kSkip, .open = true}, "is it part of the row above?"};
+    if (guess && guess->rule.is_cash() && !guess->rule.open && use.others_alike > 0)
+      guess = {{Effect::kCash, guess->rule.argument, true},
+               "another line has the same words. Are both held?"};
+    if (guess && !guess->rule.open && draft.base.asks.contains(use.line_key))
+      guess = {{guess->rule.effect, guess->rule.argument, true}, kChosenElsewhere};
     if (guess) set_rule(draft, index, *guess);
   }
 }
@@ -116,6 +121,12 @@ void doubt_counts(Draft& draft) {
 /// A bare quantity was skipped as a lot of the row above, and a total was the last word on the rows.
 void doubt_sums(Draft& draft) {
   const std::vector<RowReading>& rows = draft.reading->rows;
+  for (const News& news : draft.reading->news) {
+    if (news.kind == News::Kind::kSum)
+      set_rule(draft, news.row,
+               {{.effect = Effect::kTotal, .open = true},
+                "it is another sum than usual. Does a row lack its minus?"});
+  }
   std::optional<std::size_t> total;
   bool has_rows_below = false;
   for (std::size_t index = 1; index < rows.size(); ++index) {
@@ -140,19 +151,11 @@ void doubt_holdings(Draft& draft) {
         !draft.market.lists(holding.key))
       continue;
     if (rule_of(draft.layout, use) != nullptr) continue;
-    const auto known = draft.base.known.find(holding.symbol);
-    const bool is_known = known != draft.base.known.end();
     // A symbol alone does not show that a row is of the security that was confirmed.
-    if (is_known && (is_blank(holding.name) ? was_counted(draft.base, holding.symbol, &*use.identity)
-                                            : known->second.contains(folded(holding.name))))
-      continue;
+    if (draft.base.names_of(holding.symbol).contains(folded(holding.name))) continue;
     const Row& row = draft.sheet.rows[index];
     std::string why = use.is_aliased ? "" : doubt_of_identity(holding, use, draft.market);
-    if (why.empty() && !use.shows_multiplier) {
-      const bool is_key_settled =
-          is_known && is_blank(holding.name) && was_counted(draft.base, holding.symbol);
-      why = (is_key_settled ? doubt_of_class : doubt_of_multiplier)(holding, row, use, draft.market);
-    }
+    if (why.empty() && !use.shows_multiplier) why = doubt_of_multiplier(holding, row, use, draft.market);
     if (const std::vector<std::string> words = words_of(holding.name);
         !words.empty() && kSellWords.are(words.back()))
       why = "its name may say that it is short or sold";
@@ -295,6 +298,34 @@ void doubt_lots(Draft& draft) {
   }
 }
 
+/// An answer names a line, or else each row of this file that has that symbol or name.
+void take_aliases(Draft& draft) {
+  if (draft.choices.answers.empty()) return;
+  for (std::size_t index = 0; index < draft.reading->rows.size(); ++index) {
+    const RowReading& use = draft.reading->rows[index];
+    const Row& row = draft.sheet.rows[index];
+    if (use.place.is_header) continue;
+    const std::string label(use.identity ? use.identity->symbol : row.cells.front());
+    const std::string* key = nullptr;
+    for (const std::string& subject :
+         {label, std::string(row.cell(draft.table_of(use).find(Role::kSymbol))),
+          std::string(row.cell(draft.table_of(use).find(Role::kName))), draft.line_id(index)}) {
+      if (const std::string* answer = draft.answer(std::string(kAliasOf) + subject)) key = answer;
+    }
+    if (key == nullptr) continue;
+    set_alias(draft, index, *key);
+    // A symbol that is given an alias is a holding, whatever it was taken for.
+    if (!use.identity || key->empty() || (use.holding && use.effect != Effect::kCash)) continue;
+    if (!use.has_own_rule && !use.holding) draft.layout.lines.erase(use.line_key);
+    if (use.holding || !draft.market.lists(use.identity->symbol)) forget_own_rule(draft, index);
+  }
+  // One for a symbol that this file lacks has no row to belong to.
+  for (const auto& [id, key] : draft.choices.answers) {
+    if (id.starts_with(kAliasOf) && !id.starts_with(std::string(kAliasOf) + "line ")) draft.used.insert(id);
+  }
+  draft.reread();
+}
+
 }  // namespace
 
 bool is_listed(Draft& draft, std::size_t index) {
@@ -307,13 +338,7 @@ bool is_listed(Draft& draft, std::size_t index) {
 
 void draft_aliases(Draft& draft) {
   draft.reread();
-  for (const RowReading& use : draft.reading->rows) {
-    // A symbol that is given an alias is a holding, whatever it was taken for.
-    if (!use.identity || use.holding || !draft.choices.answers.contains("alias " + use.identity->symbol))
-      continue;
-    if (!use.has_own_rule) draft.layout.lines.erase(use.line_key);
-    if (!draft.market.lists(use.identity->symbol)) draft.layout.rows.erase(*use.identity);
-  }
+  take_aliases(draft);
   const std::string* answer = draft.answer(kSpellingId);
   if (answer != nullptr && *answer != kNearMatches && *answer != kAsWritten)
     throw InputError(fmt::format("the spelling is either '{}' or '{}'", kNearMatches, kAsWritten));
@@ -335,7 +360,11 @@ void draft_aliases(Draft& draft) {
   }
   if (answer == nullptr && matches.size() < unknown.size()) return;
   draft.respelled = matches.size();
-  draft.layout.aliases.merge(matches);
+  for (std::size_t index = 0; index < draft.reading->rows.size(); ++index) {
+    const RowReading& use = draft.reading->rows[index];
+    if (use.identity && use.holding && !use.is_aliased && matches.contains(use.identity->symbol))
+      set_alias(draft, index, matches.at(use.identity->symbol));
+  }
 }
 
 void draft_lines(Draft& draft) {

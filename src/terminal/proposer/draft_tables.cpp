@@ -85,17 +85,27 @@ std::vector<std::pair<std::string, Role>> steered_roles(const Draft& draft) {
   return roles;
 }
 
-/// Gives the columns whose roles the owner has chosen.
-std::set<std::size_t> take_roles(Draft& draft, std::size_t number) {
-  Table& table = draft.layout.tables[number];
+std::map<std::size_t, Role> steered_columns(const Draft& draft, const Table& table) {
   std::map<std::size_t, Role> chosen;
   for (const auto& [name, role] : steered_roles(draft)) {
     if (const std::optional<std::size_t> column = column_called(table, name)) chosen[*column] = role;
   }
-  for (std::size_t column = 0; column < table.columns.size() && !draft.choices.answers.empty(); ++column) {
-    if (const std::string* answer = draft.answer(draft.column_id(number, column)))
+  return chosen;
+}
+
+std::map<std::size_t, Role> answered_columns(Draft& draft, std::size_t table) {
+  std::map<std::size_t, Role> chosen;
+  for (std::size_t column = 0;
+       column < draft.layout.tables[table].columns.size() && !draft.choices.answers.empty(); ++column) {
+    if (const std::string* answer = draft.answer(draft.column_id(table, column)))
       chosen[column] = parse_role(*answer);
   }
+  return chosen;
+}
+
+/// Gives the columns that were chosen.
+std::set<std::size_t> take_roles(const Draft& draft, Table& table,
+                                 const std::map<std::size_t, Role>& chosen) {
   std::set<std::size_t> fixed;
   for (const auto& [column, role] : chosen) {
     const bool is_single = role != Role::kListed && role != Role::kFree && role != Role::kSubtract &&
@@ -178,11 +188,14 @@ void draft_tables(Draft& draft) {
   if (first_new < tables.size() && !lookup) lookup.emplace(draft.sheet, draft.reader.aliases(), draft.market);
   bool has_holdings = false;
   for (std::size_t number = 0; number < tables.size(); ++number) {
-    const std::set<std::size_t> fixed = take_roles(draft, number);
+    const std::set<std::size_t> fixed =
+        take_roles(draft, tables[number], steered_columns(draft, tables[number]));
     if (number >= first_new) {
       guess_roles(tables[number], fixed, bodies[number], lookup.value());
       doubt_further_table(tables[number], fixed, has_holdings);
     }
+    // An answer changes its own column, and leads to no guess about another.
+    take_roles(draft, tables[number], answered_columns(draft, number));
     has_holdings = has_holdings || (!bodies[number].empty() && tables[number].find(Role::kQuantity));
   }
   take_decimal_mark(draft, places);

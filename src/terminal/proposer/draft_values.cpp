@@ -88,6 +88,8 @@ void guess_column(Draft& draft, std::size_t table, std::size_t number) {
     ask_about_words(draft, table, number, guesses);
   }
   for (auto& [key, guess] : guesses) {
+    if (!guess.rule.open && draft.base.asks.contains(value_subject(column, key)))
+      guess = {{guess.rule.effect, guess.rule.argument, true}, kChosenElsewhere};
     if (column.values.try_emplace(key, guess.rule).second && guess.rule.open)
       draft.reasons[draft.column_id(table, number) + ":" + key] = std::move(guess.why);
   }

@@ -51,7 +51,7 @@ TEST(Signs, NorTheFirstAfterZeros) {
 
 TEST(Signs, ADebtMayTurnToCredit) {
   for (const std::string label : {"Margin balance", "Loan"}) {
-    Desk desk;
+    Desk desk = named_desk();
     const std::string start = "Ticker,Holding,Value / AAA,100,1000.00 / " + label + ",,";
     ASSERT_EQ(desk.confirm(start + "-700", {{"line 3", "owed USD"}}), "300 USD");
     EXPECT_EQ(desk.value(start + "-600"), "400 USD");
@@ -129,25 +129,26 @@ TEST(Bonds, AlsoIfNothingLooksLikeOne) {
   expect_failure("as shares", [&] { EXPECT_EQ(basis, Basis::kUnconfirmed) << "it is valued as shares"; });
 }
 
-TEST(Funds, AreAskedAboutAgainOnlyOnceTheirOwnRowChanges) {
-  Desk desk;
+TEST(Funds, AreAskedAboutOnceInEachPortfolio) {
+  Desk desk = named_desk();
   ASSERT_EQ(desk.confirm("Symbol,Qty / BTC,10", {{"line 2", "count"}}), "100 USD");
   EXPECT_EQ(desk.value("Symbol,Qty / BTC,10 / AAA,1"), "110 USD");
-  EXPECT_EQ(desk.confirm("Symbol,Qty / BTC,2 / AAA,1"), "'line 2' is still open");
   ASSERT_EQ(desk.confirm("Symbol,Qty / DE0007000001,200", {{"line 2", "count"}}), "20000 EUR");
   EXPECT_EQ(desk.value("Symbol,Qty / DE0007000001,300"), "30000 EUR");
+  desk.file.portfolio = "another";
+  EXPECT_EQ(desk.confirm("Symbol,Qty / BTC,10 / AAA,1"), "'line 2' is still open");
 }
 
 TEST(CashAmounts, AreTheConvertedValueBesideAZeroQuantity) {
-  Desk desk;
+  Desk desk = named_desk();
   const std::string start = "Ticker,Anzahl,Wert EUR / AAA,10,90.00 / BBB,5,90.00 / EEE,4,20.00 / Cash EUR,";
   ASSERT_EQ(desk.confirm(start + ",4000.00", {{"Wert EUR", "converted value"}, {"line 5", "cash EUR"}}),
             "4020 EUR; 200 USD");
-  EXPECT_EQ(desk.value(start + "0,5000.00"), "5020 EUR; 200 USD");
+  EXPECT_EQ(desk.confirm(start + "0,5000.00", {{"line 5", "cash EUR"}}), "5020 EUR; 200 USD");
 }
 
 TEST(CashAmounts, MayStandUnderThePrices) {
-  Desk desk;
+  Desk desk = named_desk();
   const std::string start = "Ticker,Shares,Price / AAA,10,10 / Cash,";
   ASSERT_EQ(desk.confirm(start + "4000,1", {{"line 3", "cash USD"}}), "4100 USD");
   for (const char* cells : {"1,5000.00", "0,5000.00", "-1,5000.00", "2,5000.00", "1,100.00"})
@@ -157,11 +158,13 @@ TEST(CashAmounts, MayStandUnderThePrices) {
 }
 
 TEST(CashAmounts, AreAskedAboutIfALineComesTwice) {
-  Desk desk;
+  Desk desk = named_desk();
   ASSERT_EQ(desk.confirm("Ticker,Shares / AAA,10 / Cash,4000", {{"line 3", "cash USD"}}), "4100 USD");
   const std::string twice = "Ticker,Shares / Cash,5000 / AAA,10 / Cash,5000";
   EXPECT_EQ(desk.value(twice), "unconfirmed 10100 USD");
-  EXPECT_EQ(desk.confirm(twice, {{"repeats", "add"}}), "10100 USD");
+  EXPECT_EQ(desk.confirm(twice, {{"line 2", "cash USD"}, {"line 4", "cash USD"}}), "10100 USD");
+  EXPECT_EQ(desk.value("Ticker,Shares / Cash,1 / AAA,10 / Cash,2"), "103 USD");
+  EXPECT_THAT(desk.value("Ticker,Shares / Cash,1 / AAA,10 / Cash,2 / Cash,3"), StartsWith("unconfirmed"));
 }
 
 TEST(ConfirmedMark, IsAskedAboutBesideUnreadFiguresWithTheOther) {
@@ -193,7 +196,7 @@ TEST(CellUnits, MultiplyOnlyTheirOwnCell) {
 }
 
 TEST(AccountNumbers, EachNeedsAChoiceOnceOneHasItsOwn) {
-  Desk desk;
+  Desk desk = named_desk();
   const std::string start = "Account,Ticker,Qty / 001001,AAA,10 / ";
   ASSERT_EQ(desk.confirm(start + "001002,BBB,10", {{"Account:001002", "skip"}}), "100 USD");
   EXPECT_EQ(desk.value(start + "001002,CCC,5"), "100 USD");
@@ -230,7 +233,7 @@ TEST(SkippedTables, NorOneOfTheirWidthThatIsUnlikeTheirOwn) {
 }
 
 TEST(SavedAlias, TakesNoSecurityOfAnotherName) {
-  Desk desk;
+  Desk desk = named_desk();
   const std::string header = "Ticker,Name,Currency,Qty / ";
   const std::string own = "T,Eta SA,EUR,10";
   ASSERT_EQ(desk.confirm(header + own, {{"alias T", "EEE"}}), "50 EUR");
@@ -244,36 +247,35 @@ TEST(SavedAlias, TakesNoSecurityOfAnotherName) {
 }
 
 TEST(SavedAlias, NorOneInAnotherCurrencyUntilThatIsConfirmed) {
-  Desk desk;
+  Desk desk = named_desk();
   ASSERT_EQ(desk.confirm("Symbol,Qty,Currency / T,10,EUR", {{"alias T", "EEE"}}), "50 EUR");
-  EXPECT_EQ(desk.value("Symbol,Qty,Currency / T,10,USD"), "unconfirmed 50 EUR");
-  ASSERT_EQ(desk.confirm("Symbol,Qty,Currency / T,10,USD"), "50 EUR");
+  EXPECT_EQ(desk.value("Symbol,Qty,Currency / T,10,USD"), "unconfirmed 200 USD");
+  ASSERT_EQ(desk.confirm("Symbol,Qty,Currency / T,10,USD", {{"alias T", "EEE"}}), "50 EUR");
   EXPECT_EQ(desk.value("Symbol,Qty,Currency / T,20,USD"), "100 EUR");
 }
 
 TEST(SavedAlias, KeepsItsNamesWhenItIsGivenAgainForAFileWithoutIt) {
-  Desk desk;
+  Desk desk = named_desk();
   const std::string header = "Ticker,Name,Qty / ";
   ASSERT_EQ(desk.confirm(header + "T,Eta SA,10", {{"alias T", "EEE"}}), "50 EUR");
   ASSERT_EQ(desk.confirm(header + "KO,Coke,1", {{"alias T", "EEE"}, {"line 2", "count"}}), "60 USD");
-  EXPECT_EQ(desk.value(header + "T,AT&T Inc,10"), "unconfirmed 50 EUR");
+  EXPECT_EQ(desk.value(header + "T,AT&T Inc,10"), "unconfirmed 200 USD");
   EXPECT_EQ(desk.value(header + "T,Eta SA,20"), "100 EUR");
 }
 
 TEST(SavedAlias, OfANamelessRowTakesNoName) {
-  Desk desk;
+  Desk desk = named_desk();
   const std::string start = "Ticker,Name,Qty / KO,Coca-Cola,1 / AAPL,Apple,1 / ";
   ASSERT_EQ(desk.confirm(start + "T,,10", {{"alias T", "EEE"}}), "260 USD; 50 EUR");
   EXPECT_THAT(desk.value(start + "T,AT&T Inc,10"), StartsWith("unconfirmed"));
 }
 
 TEST(SavedAlias, ToCashTakesNoOtherName) {
-  Desk desk;
+  Desk desk = named_desk();
   const std::string start = "Ticker,Name,Qty / AAPL,Apple,1 / KO,";
   ASSERT_EQ(desk.confirm(start + "Kontant,500", {{"alias KO", "cash:USD"}}), "700 USD");
   EXPECT_EQ(desk.value(start + "Kontant,600"), "800 USD");
-  EXPECT_THAT(desk.value(start + "Coca-Cola,500"), testing::EndsWith(" 200 USD"));
-  EXPECT_TRUE(desk.last.partial());
+  EXPECT_EQ(desk.confirm(start + "Coca-Cola,500"), "'line 3' is still open");
   EXPECT_EQ(desk.confirm(start + "Kassa,500", {{"alias KO", "cash:USD"}}), "700 USD");
 }
 
@@ -296,7 +298,7 @@ TEST(Names, AreNotSettledByTheMismatchOfAnother) {
 }
 
 TEST(CashAmounts, MayHaveAnyRateThatWasConfirmed) {
-  Desk desk;
+  Desk desk = named_desk();
   const std::string start = "Ticker,Shares,Price / AAA,10,10 / Cash,";
   ASSERT_EQ(desk.confirm(start + "4000,1", {{"line 3", "cash USD"}}), "4100 USD");
   EXPECT_EQ(desk.value(start + "4000,10.6"), "unconfirmed 4100 USD");
@@ -306,7 +308,7 @@ TEST(CashAmounts, MayHaveAnyRateThatWasConfirmed) {
 }
 
 TEST(CashAmounts, MayBeNothingAtAPriceOfAHundred) {
-  Desk desk;
+  Desk desk = named_desk();
   const std::string start = "Ticker,Shares,Price / AAA,10,10 / Cash,";
   ASSERT_EQ(desk.confirm(start + "40.50,100", {{"line 3", "cash USD"}}), "140.5 USD");
   const std::string total = desk.value(start + "0,100");
@@ -314,10 +316,20 @@ TEST(CashAmounts, MayBeNothingAtAPriceOfAHundred) {
 }
 
 TEST(CashAmounts, OfTwoYearsAreNotAddedUnasked) {
-  Desk desk;
-  const std::string start = "Ticker,Qty,Value / AAA,10,100.00 / Cash 2026,,";
-  ASSERT_EQ(desk.confirm(start + "400.00", {{"line 3", "cash USD"}}), "500 USD");
-  EXPECT_THAT(desk.value(start + "300.00 / Cash 2027,,500.00"), StartsWith("unconfirmed"));
+  for (const std::string label : {"Cash USD 202", "Cash USD FY202"}) {
+    const std::string start = "Ticker,Qty,Value / AAA,10,100.00 / " + label + "6,,";
+    const std::string both = start + "300.00 / " + label + "7,,500.00";
+    Desk desk = named_desk();
+    ASSERT_EQ(desk.confirm(start + "400.00", {{"line 3", "cash USD"}}), "500 USD");
+    EXPECT_EQ(desk.confirm(both), "'line 3' is still open");
+    EXPECT_EQ(Desk().confirm(both), "'line 3' is still open");
+
+    Layout declared = shared_part(desk.file.layouts.back().layout);
+    declared.lines["cash usd <any>"] = parse_rule("cash USD");
+    desk.file.layouts = {{.layout = declared, .is_given = true}};
+    ASSERT_EQ(desk.value(start + "400.00"), "500 USD");
+    EXPECT_EQ(desk.confirm(both), "'line 4' is still open");
+  }
 }
 
 TEST(Minus, NetsNoQuantitiesOfBothSigns) {
@@ -333,8 +345,26 @@ TEST(Minus, OfATotalAloneIsAskedAbout) {
   Desk desk;
   const std::string start = "Ticker,Qty,Value / AAA,10,100.00 / BBB,10,200.00 / Total,,";
   ASSERT_EQ(desk.confirm(start + "300.00"), "300 USD");
-  desk.value(start + "-300.00");
-  expect_failure("it is complete", [&] { EXPECT_TRUE(desk.last.partial()) << "it is complete"; });
+  EXPECT_EQ(desk.confirm(start + "-300.00"), "'line 4' is still open");
+  EXPECT_EQ(desk.confirm(start + "-300.00", {{"line 4", "total"}}), "300 USD");
+  EXPECT_EQ(desk.value("Ticker,Qty,Value / AAA,20,200.00 / Total,,-200.00"), "200 USD");
+  EXPECT_EQ(desk.value("Ticker,Qty,Value / AAA,20,200.00 / Total,,200.00"), "unconfirmed 200 USD");
+}
+
+TEST(Minus, ThatAHedgedBookHasLostIsMissedByItsTotalOfZero) {
+  Desk desk;
+  const std::string start = "Ticker,Qty,Value / AAA,20,200.00 / BBB,";
+  ASSERT_EQ(desk.confirm(start + "5,100.00 / Total,,300.00"), "300 USD");
+  EXPECT_EQ(desk.value(start + "-10,-200.00 / Total,,0.00"), "0 USD");
+  EXPECT_EQ(desk.value(start + "10,200.00 / Total,,0.00"), "partial 400 USD");
+}
+
+TEST(Totals, OfOnlyTheLastRowsOrWithoutTheirSignsAreAskedAbout) {
+  Desk desk;
+  const std::string start = "Ticker,Qty,Value / AAA,20,200.00 / BBB,";
+  ASSERT_EQ(desk.confirm(start + "5,100.00 / Total,,300.00"), "300 USD");
+  for (const char* rest : {"5,100.00 / Total,,100.00", "-5,-100.00 / Total,,300.00"})
+    EXPECT_EQ(desk.confirm(start + rest), "'line 4' is still open") << rest;
 }
 
 TEST(Factors, ThatDifferFromTheMultiplierAreAskedAboutOnce) {
@@ -357,7 +387,7 @@ TEST(ZeroPrice, LeavesAClosedPositionAlone) {
 }
 
 TEST(Names, AreAskedAboutAgainOnceTheFeedsIsAnother) {
-  Desk desk;
+  Desk desk = named_desk();
   const std::string start = "Ticker,Company,Shares / JPM,JPMorgan Chase,";
   ASSERT_EQ(desk.confirm(start + "10"), "2000 USD");
   desk.feed += " name";
@@ -372,8 +402,7 @@ TEST(Names, AlsoBeforeTheyHaveAired) {
   ASSERT_EQ(desk.confirm(text), "2000 USD");
   desk.feed += " name";
   desk.names_have_aired = false;
-  const std::string total = desk.value(text);
-  expect_failure("it is complete", [&] { EXPECT_EQ(total, "unconfirmed 2000 USD") << "it is complete"; });
+  EXPECT_EQ(desk.value(text), "unconfirmed 2000 USD");
 }
 
 TEST(Factors, AreNotAppliedOnTopOfMultipliersThatTheFeedGains) {

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <utility>
 
 #include "terminal/proposer/draft.h"
 #include "terminal/proposer/words.h"
@@ -13,37 +12,6 @@ namespace kestrel::proposer {
 namespace {
 
 using namespace valuation;
-
-void take_aliases(Draft& draft) {
-  constexpr std::string_view kPrefix = "alias ";
-  for (const auto& [id, key] : draft.choices.answers) {
-    if (!id.starts_with(kPrefix)) continue;
-    const std::string symbol = id.substr(kPrefix.size());
-    const bool is_changed = std::exchange(draft.layout.aliases[symbol], *draft.answer(id)) != key;
-    if (key.empty()) draft.layout.aliases.erase(symbol);
-    const auto has_symbol = [&](const Row& row) { return std::ranges::count(row.cells, symbol) > 0; };
-    if (!is_changed && std::ranges::none_of(draft.sheet.rows, has_symbol)) continue;
-    // It is given for the names in this file.
-    if (draft.layout.known.contains(symbol)) draft.layout.known[symbol].clear();
-    draft.layout.known.erase(alias_names_key(symbol));
-  }
-}
-
-/// An alias whose symbol lists no name, as one of cash or of a nameless row, must not take every name.
-void remember_names_of_aliases(Draft& draft) {
-  Layout& layout = draft.layout;
-  if (std::ranges::none_of(layout.tables, [](const Table& one) { return one.find(Role::kName).has_value(); }))
-    return;
-  for (const auto& [symbol, key] : layout.aliases) {
-    if (layout.names_of(symbol).empty()) layout.known.try_emplace(alias_names_key(symbol));
-  }
-  for (const RowReading& use : draft.reading->rows) {
-    if (!use.holding || !use.has_saved_alias || !use.is_aliased) continue;
-    const Holding& holding = draft.reading->holdings[*use.holding];
-    if (!holding.name.empty() && !layout.names_of(holding.symbol).contains(folded(holding.name)))
-      layout.known[alias_names_key(holding.symbol)].insert(folded(holding.name));
-  }
-}
 
 /// Keeps what tomorrow's file will be held against.
 void remember(Draft& draft) {
@@ -71,6 +39,7 @@ void remember(Draft& draft) {
       draft.layout.known[holding.symbol].insert(folded(holding.name));
   }
   draft.layout.required.merge(later_cash);
+  for (const auto& [wording, kinds] : draft.reading->sums) draft.layout.sums[wording] = kinds;
   for (const auto& [mismatch, text] : draft.reading->mismatches) draft.layout.known.try_emplace(mismatch);
 }
 
@@ -104,7 +73,6 @@ std::string Draft::column_id(std::size_t table, std::size_t column) const {
 
 Proposal propose(FileReader& reader, const Layout& base, const Choices& choices) {
   Draft draft{reader, base, choices};
-  take_aliases(draft);
   draft_tables(draft);
   draft_aliases(draft);
   draft_lines(draft);
@@ -117,7 +85,7 @@ Proposal propose(FileReader& reader, const Layout& base, const Choices& choices)
   draft.reread();
   doubt_figures(draft);
   remember(draft);
-  remember_names_of_aliases(draft);
+  join_choices_on_rows_alike(draft);
   return describe(draft);
 }
 

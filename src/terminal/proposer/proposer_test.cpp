@@ -86,7 +86,7 @@ TEST(Confirming, UnknownWordsAreNeverCountedWithoutAChoice) {
 }
 
 TEST(Confirming, CashOfTwoDaysHasAChoiceForEach) {
-  Desk desk;
+  Desk desk = named_desk();
   const std::string header = "Symbol,Qty,Value,Date / AAA,10,100, / ";
   EXPECT_EQ(desk.confirm(header + "Cash,,90,2027-01-06 / Cash,,70,2027-01-07",
                          {{"line 3", "skip"}, {"line 4", "cash USD"}}),
@@ -156,7 +156,7 @@ TEST(Confirming, ATitleCanMakeShortsOrLeaveRowsOut) {
 TEST(Confirming, AChoiceOnOneRowPassesToNoOther) {
   Desk desk;
   EXPECT_EQ(desk.confirm("Symbol,Qty / AAA,30 / BBB,5", {{"line 3", "minus"}}), "200 USD");
-  EXPECT_EQ(desk.value("Symbol,Qty / AAA,20 / BBB,5"), "unconfirmed 100 USD");
+  EXPECT_EQ(desk.value("Symbol,Qty / AAA,20 / BBB,5"), "unconfirmed 300 USD");
   EXPECT_EQ(desk.value("Symbol,Qty / AAA,30 / BBB,6"), "unconfirmed 420 USD");
   EXPECT_THAT(desk.open(), ElementsAre("line 3"));
   EXPECT_EQ(desk.value("Symbol,Qty / CCC,1"), "100 USD");
@@ -200,7 +200,7 @@ TEST(Confirming, ANumberThatEitherMarkExplainsIsAskedAbout) {
 }
 
 TEST(Aliases, NearMatchesAreOfferedAndAChosenOneIsKept) {
-  Desk desk;
+  Desk desk = named_desk();
   const std::string text = "Symbol,Qty / aapl,1 / BBB/WS,5 / MSFT US Equity,1 / AAA,0";
   EXPECT_EQ(desk.value(text), "partial 0 USD");
   Answers answers;
@@ -264,7 +264,7 @@ TEST(Names, ANewOneIsUnconfirmedUntilTheFeedsBearsItOut) {
   Desk desk{.feed = "price currency name"};
   EXPECT_EQ(desk.confirm("Symbol,Name,Qty / KO,Coca-Cola Co,1"), "60 USD");
   desk.names_have_aired = false;
-  EXPECT_EQ(desk.value("Symbol,Name,Qty / KO,Coca-Cola Co,2"), "120 USD");
+  EXPECT_EQ(desk.value("Symbol,Name,Qty / KO,Coca-Cola Co,2"), "unconfirmed 120 USD");
   EXPECT_EQ(desk.value("Symbol,Name,Qty / AAPL,Apple Inc,1"), "unconfirmed 200 USD");
   EXPECT_THAT(desk.confirm("Symbol,Name,Qty / T,Tesco PLC,1"), HasSubstr("have not aired"));
   desk.names_have_aired = true;
@@ -295,7 +295,7 @@ TEST(Confirming, LeavesLaterTrapsOfAKnownKindInDoubt) {
          "Symbol,Qty,Value / AAA,1,10 / Summary / Total,,10 / BBB,1,20"},
         {"Symbol,Qty,Vested / AAA,10,2020-01-02", "Symbol,Qty,Vested / AAA,10,2099-01-02"},
         {"Symbol,Qty,Value / AAA,1,10 / USD,5,5", "Symbol,Qty,Value / AAA,1,10 / USD,-5,5"}}) {
-    Desk desk;
+    Desk desk = named_desk();
     desk.value(first);
     Answers guesses;
     for (const Question& question : desk.questions()) {
@@ -309,7 +309,7 @@ TEST(Confirming, LeavesLaterTrapsOfAKnownKindInDoubt) {
 }
 
 TEST(Confirming, CashUnderOtherWordsIsNotTakenForTheFundOfItsCode) {
-  Desk desk;
+  Desk desk = named_desk();
   EXPECT_EQ(desk.confirm("Symbol,Name,Qty / AAA,,1 / USD,Cash,5"), "15 USD");
   EXPECT_EQ(desk.value("Symbol,Name,Qty / AAA,,1 / USD,,5"), "unconfirmed 15 USD");
 }

@@ -26,7 +26,7 @@ constexpr std::size_t kLongestQuestion = 200;
 
 class Describer {
  public:
-  explicit Describer(Draft& draft) : draft_(draft) {
+  explicit Describer(Draft& draft) : draft_(draft), alias_ids_(alias_ids_of(draft.sheet, *draft.reading)) {
     std::set<std::string> currencies;
     for (const RowReading& use : draft.reading->rows) {
       if (!use.holding) continue;
@@ -213,13 +213,15 @@ class Describer {
     const auto open = static_cast<std::size_t>(std::ranges::count(questions, true, &Question::open));
     const std::size_t all = questions.size();
     questions.resize(std::min({all, open + kMostSettledValues, kMostOpenOfAKind}));
+    const bool has_sides = std::ranges::count(questions, "minus", &Question::assumed) > 0;
     std::vector<std::string> told;
     for (Question& question : questions) {
       const bool is_telling = question.open || question.assumed != "count" || !question.text.starts_with('<');
       if (question.is_new && is_telling && told.size() < kMostValuesTold)
         told.push_back(fmt::format("{} {} ({:.0f}%)", question.assumed, in_quotes(question.text),
                                    100 * question.share.value_or(0)));
-      question.choices = with_cash({"count", "minus", "skip"}, {"total", "times 100", "times 0.01"});
+      question.choices = {"count", "minus", "skip"};
+      if (!has_sides) question.choices = with_cash(question.choices, {"total", "times 100", "times 0.01"});
       add(std::move(question));
     }
     if (!told.empty())
@@ -282,16 +284,14 @@ class Describer {
     const Holding guessed{
         .line = draft_.sheet.rows[index].line, .symbol = use.identity->symbol, .key = use.identity->symbol};
     const Holding& holding = use.holding ? draft_.reading->holdings[*use.holding] : guessed;
-    const auto alias = draft_.layout.aliases.find(holding.symbol);
-    const bool is_aliased = alias != draft_.layout.aliases.end();
+    const auto alias = own_choice_in(draft_.layout.row_aliases, use);
+    const bool is_aliased = alias != draft_.layout.row_aliases.end();
     const bool is_unknown =
         holding.kind == Holding::Kind::kInstrument && !draft_.market.may_list(holding.key);
     const bool is_doubted = !holding.doubt.empty() ||
                             (use.effect == Effect::kCount && draft_.reasons.contains(draft_.line_id(index)));
-    if ((!is_aliased && !is_unknown && !is_doubted) || symbols_.size() >= kMostOpenOfAKind ||
-        !symbols_.insert(holding.symbol).second)
-      return;
-    Question question{.id = "alias " + holding.symbol,
+    if ((!is_aliased && !is_unknown && !is_doubted) || ++aliases_ > kMostOpenOfAKind) return;
+    Question question{.id = alias_ids_[index],
                       .kind = Question::Kind::kAlias,
                       .table = use.place.table,
                       .line = holding.line,
@@ -299,9 +299,8 @@ class Describer {
                       .why = is_unknown ? "not in the feed" : holding.doubt,
                       .assumed = is_aliased ? alias->second : "",
                       .open = !is_aliased,
-                      .is_new = !draft_.base.aliases.contains(holding.symbol)};
-    if ((is_unknown || is_aliased) && symbols_.size() <= kMostSymbolsMatched &&
-        !(is_aliased && !question.is_new)) {
+                      .is_new = own_choice_in(draft_.base.row_aliases, use) == draft_.base.row_aliases.end()};
+    if ((is_unknown || is_aliased) && aliases_ <= kMostSymbolsMatched && !(is_aliased && !question.is_new)) {
       for (const std::string& spelling : other_spellings(holding.symbol)) {
         if (draft_.market.wish(spelling).listed) question.choices.push_back(spelling);
       }
@@ -310,11 +309,12 @@ class Describer {
   }
 
   Draft& draft_;
+  std::vector<std::string> alias_ids_;
   Proposal proposal_;
   double gross_ = 0;
   std::vector<std::string> cash_;
   std::set<std::string> wordings_;
-  std::set<std::string> symbols_;
+  std::size_t aliases_ = 0;
   std::size_t open_lines_ = 0;
   std::size_t settled_lines_ = 0;
   std::size_t lines_told_ = 0;

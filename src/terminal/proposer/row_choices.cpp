@@ -1,4 +1,5 @@
-// How far a choice on one line reaches: to that row of that portfolio, or to every line of its wording.
+// Whether a choice on one line is for that row, or for every line of its wording. valuation/own_choices.h
+// says which portfolios it reaches.
 #include <algorithm>
 
 #include "base/csv/line_pattern.h"
@@ -10,19 +11,6 @@ namespace kestrel::proposer {
 namespace {
 
 using namespace valuation;
-
-/// Whether the row or its header names the currency, or else the file has no other.
-bool shows_currency(const Draft& draft, std::size_t index, const std::string& currency) {
-  const RowReading& use = draft.reading->rows[index];
-  const std::string named = currency_of_cash(draft.sheet.rows[index], draft.table_of(use), use);
-  if (named == "$" && std::ranges::any_of(draft.currencies, [&](const std::string& one) {
-        return one != currency && is_same_currency(named, one);
-      }))
-    return false;
-  if (!named.empty()) return is_same_currency(named, currency);
-  return std::ranges::all_of(draft.currencies,
-                             [&](const std::string& one) { return one.empty() || one == currency; });
-}
 
 /// Whether it ends the file with the count of the rows, with or without a header and itself.
 bool is_trailer(Draft& draft, std::size_t index) {
@@ -47,38 +35,100 @@ bool hides_holding(Draft& draft, std::size_t index) {
          (use.value.value_or(0) != 0 && use.price && is_listed(draft, index));
 }
 
-/// Whether the line would mean the same in anybody's portfolio.
+/// Whether every line of its wording would mean the same.
 bool suits_wording(Draft& draft, std::size_t index, const Rule& rule) {
   const RowReading& use = draft.reading->rows[index];
   const Row& row = draft.sheet.rows[index];
   // Any other such title may be a subtitle, which means something else in another section.
   if (rule.effect_below().value_or(Effect::kCount) != Effect::kCount)
     return heads_shorts(row.cells.front()) || kTradeWords.are(row.cells.front());
+  if (rule.holds_something()) return false;
   if (!use.place.table) return true;
   const bool is_like_cash = looks_like_cash(draft, index);
-  switch (rule.effect) {
-    case Effect::kCash:
-      // A debt may be written with its minus or without.
-      if (kDebtWords.in(use.line_key) && use.value > 0) return false;
-      return (is_like_cash || !use.identity || !is_listed(draft, index)) &&
-             (rule.argument.empty() || shows_currency(draft, index, rule.argument));
-    case Effect::kOwed:
-      return !use.identity && kDebtWords.in(use.line_key) && shows_currency(draft, index, rule.argument);
-    case Effect::kTotal:
-      return kTotalWords.in(csv::line_text(row.cells)) || (!is_like_cash && !is_listed(draft, index));
-    case Effect::kTimes:
-      return use.identity && use.holding &&
-             !doubt_of_multiplier(draft.reading->holdings[*use.holding], row, use, draft.market).empty();
-    default:
-      if (use.identity) return rule.effect == Effect::kSkip && !is_like_cash && is_trailer(draft, index);
-      if (hides_holding(draft, index)) return false;
-      // A balance of another day is told apart by its wording.
-      return !is_like_cash || use.line_key.find(kDate) != std::string::npos;
+  if (rule.effect == Effect::kTotal)
+    return kTotalWords.in(csv::line_text(row.cells)) || (!is_like_cash && !is_listed(draft, index));
+  if (use.identity) return rule.effect == Effect::kSkip && !is_like_cash && is_trailer(draft, index);
+  return !is_like_cash && !hides_holding(draft, index);
+}
+
+/// Gives each row alike the choice that they share for itself, so that one of them can have another.
+template <class Choice>
+void split_group(std::map<RowIdentity, Choice>& choices, const Reading& reading, const RowReading& use) {
+  const auto group = choices.extract(use.group_key());
+  if (group.empty() || use.others_alike == 0) return;
+  for (const RowReading& other : reading.rows) {
+    if (other.own_key().wording == group.key().wording && other.group_key() == group.key())
+      choices.emplace(other.own_key(), group.mapped());
   }
 }
 
-void forget_own_rule(Draft& draft, const RowReading& use) {
-  for (const RowIdentity& key : own_keys_of(use)) draft.layout.rows.erase(key);
+template <class Choice>
+void forget_own_choice(std::map<RowIdentity, Choice>& choices, const Reading& reading,
+                       const RowReading& use) {
+  split_group(choices, reading, use);
+  choices.erase(use.own_key());
+  if (use.others_alike > 0) return;
+  // One that was made when the row had another quantity must not return with that.
+  const RowIdentity any = use.group_key();
+  auto saved = choices.lower_bound({any.symbol, any.wording});
+  while (saved != choices.end() && saved->first.symbol == any.symbol && saved->first.wording == any.wording)
+    saved = saved->first.with_any_amount() == any ? choices.erase(saved) : std::next(saved);
+}
+
+template <class Choice>
+void set_own_choice(std::map<RowIdentity, Choice>& choices, const Reading& reading, const RowReading& use,
+                    const Choice& choice) {
+  forget_own_choice(choices, reading, use);
+  if (use.identity || use.others_alike > 0) choices[use.own_key()] = choice;
+  if (use.others_alike == 0) choices[use.group_key()] = choice;
+}
+
+template <class Choice>
+void join_groups(std::map<RowIdentity, Choice>& choices, const Reading& reading) {
+  std::map<RowIdentity, std::vector<Choice>> groups;
+  for (const RowReading& use : reading.rows) {
+    const auto own = use.others_alike > 0 ? own_choice_in(choices, use) : choices.end();
+    if (own != choices.end()) groups[use.group_key()].push_back(own->second);
+  }
+  for (const auto& [key, made] : groups) {
+    if (std::ranges::count(made, made.front()) > key.earlier) choices[key] = made.front();
+  }
+}
+
+/// Forgets the choices on this portfolio's rows that have given way to others of their symbol or words.
+template <class Choice>
+void forget_changed(std::map<RowIdentity, Choice>& choices, const Reading& reading, const auto& may_lapse) {
+  if (choices.empty()) return;
+  std::set<RowIdentity> met;
+  std::set<std::string_view> subjects;
+  for (const RowReading& use : reading.rows) {
+    if (use.place.is_header) continue;
+    subjects.insert(use.own_key().subject());
+    met.insert({use.own_key(), use.group_key()});
+  }
+  std::erase_if(choices, [&](const auto& entry) {
+    const auto& [row, choice] = entry;
+    return (row.portfolio.empty() || row.portfolio == reading.portfolio) && may_lapse(choice) &&
+           subjects.contains(row.subject()) && !met.contains(row);
+  });
+}
+
+bool has_confirmed_rule(const Draft& draft, const RowReading& use) {
+  return own_choice_in(draft.base.rows, use) != draft.base.rows.end();
+}
+
+/// A minus or a factor would turn a row that is shown as cash into the security of that ticker.
+Guess answer_on_line(const Draft& draft, std::size_t index, const Rule& answer) {
+  const RowReading& use = draft.reading->rows[index];
+  const Rule* shown = rule_of(draft.layout, use);
+  const bool is_cash =
+      shown != nullptr &&
+      (shown->is_cash() || (shown->effect == Effect::kUnclear && looks_like_cash(draft, index)));
+  if (!is_cash || (answer.effect != Effect::kMinus && answer.effect != Effect::kTimes)) return {answer};
+  const Effect effect = shown->is_cash() && answer.effect == Effect::kMinus ? Effect::kOwed : shown->effect;
+  return {{effect, shown->argument, true},
+          "is it cash that is held or owed, and in which currency? If it is a security, give its key as its "
+          "alias"};
 }
 
 /// A confirmed choice on this line that no longer holds, since the titles or the quantities around it have
@@ -119,8 +169,7 @@ void reconcile_title(Draft& draft, std::size_t index, Rule rule) {
   if (is_silent) rule.effect = kBuyWords.in(use.line_key) ? Effect::kCountBelow : use.section_rule;
   rule.open = !is_answered;
   // Here skip means a subtitle, which is not what it meant where this title ended a section.
-  if (use.may_be_subtitle && rule.effect == Effect::kSkip &&
-      own_rule_of(draft.base, use) == draft.base.rows.end() &&
+  if (use.may_be_subtitle && rule.effect == Effect::kSkip && !has_confirmed_rule(draft, use) &&
       (kBuyWords.in(use.line_key) || lapsed_rule_of(draft, use) != nullptr))
     rule = {.effect = Effect::kCountBelow, .open = true};
   set_own_rule(draft, index, {rule, "are the rows below it short, left out or counted?"});
@@ -137,49 +186,33 @@ bool is_same_choice(const Rule& one, const Rule& other) { return one.text() == o
 
 }  // namespace
 
-const Rule* rule_of(const Layout& layout, const RowReading& use) {
-  if (const auto own = own_rule_of(layout, use); own != layout.rows.end()) return &own->second;
-  const auto line = layout.lines.find(use.line_key);
-  return line == layout.lines.end() ? nullptr : &line->second;
-}
-
-bool was_counted(const Layout& layout, const std::string& symbol, const RowIdentity* like) {
-  for (auto saved = layout.rows.lower_bound({symbol});
-       saved != layout.rows.end() && saved->first.symbol == symbol; ++saved) {
-    const auto& [row, rule] = *saved;
-    if ((rule.effect == Effect::kCount || rule.effect == Effect::kMinus) &&
-        (like == nullptr || (row.wording == like->wording && row.quantity == like->quantity)))
-      return true;
-  }
-  return false;
-}
-
-bool is_line_of_cash(const Layout& layout, const RowReading& use) {
-  const Rule* rule = rule_of(layout, use);
-  return rule != nullptr && (rule->effect == Effect::kCash || rule->effect == Effect::kOwed);
-}
-
 void set_own_rule(Draft& draft, std::size_t index, const Guess& guess) {
-  const RowReading& use = draft.reading->rows[index];
-  const bool is_amount = !use.identity || guess.rule.effect == Effect::kCash;
-  forget_own_rule(draft, use);
-  const RowIdentity key = is_amount && !use.shares_wording ? use.own_key().with_any_amount() : use.own_key();
-  // Two portfolios may have the same symbols. Only a choice that changes no amount can safely hold for both.
-  const bool changes_amount = use.identity ? guess.rule.effect != Effect::kCount
-                                           : guess.rule.holds_something() || looks_like_cash(draft, index) ||
-                                                 is_line_of_cash(draft.base, use);
-  const bool needs_others = changes_amount || std::ranges::any_of(draft.base.rows, [&](const auto& saved) {
-                              return saved.first.portfolio == key.portfolio &&
-                                     saved.first.subject() == key.subject() && !saved.first.others.empty();
-                            });
-  draft.layout.rows[needs_others ? key : key.with_any_others()] = guess.rule;
+  set_own_choice(draft.layout.rows, *draft.reading, draft.reading->rows[index], guess.rule);
   if (!guess.why.empty()) draft.reasons[draft.line_id(index)] = guess.why;
+}
+
+void forget_own_rule(Draft& draft, std::size_t index) {
+  forget_own_choice(draft.layout.rows, *draft.reading, draft.reading->rows[index]);
+}
+
+void join_choices_on_rows_alike(Draft& draft) {
+  join_groups(draft.layout.rows, *draft.reading);
+  join_groups(draft.layout.row_aliases, *draft.reading);
+}
+
+void set_alias(Draft& draft, std::size_t index, const std::string& key) {
+  const RowReading& use = draft.reading->rows[index];
+  if (!key.empty()) return set_own_choice(draft.layout.row_aliases, *draft.reading, use, key);
+  forget_own_choice(draft.layout.row_aliases, *draft.reading, use);
+  const auto asked = draft.layout.asks.find(std::string(kAliasOf) + use.own_key().subject());
+  if (asked != draft.layout.asks.end() && asked->second == std::set{draft.reading->portfolio})
+    draft.layout.asks.erase(asked);
 }
 
 void set_rule(Draft& draft, std::size_t index, const Guess& guess) {
   if (!suits_wording(draft, index, guess.rule)) return set_own_rule(draft, index, guess);
   const RowReading& use = draft.reading->rows[index];
-  forget_own_rule(draft, use);
+  forget_own_rule(draft, index);
   draft.layout.lines[use.line_key] = guess.rule;
   if (!guess.why.empty()) draft.reasons[draft.line_id(index)] = guess.why;
 }
@@ -194,20 +227,9 @@ void reopen_row(Draft& draft, std::size_t index, const char* why) {
 }
 
 void forget_changed_rows(Draft& draft) {
-  if (draft.layout.rows.empty()) return;
-  std::set<RowIdentity> met;
-  std::set<std::string_view> subjects;
-  for (const RowReading& use : draft.reading->rows) {
-    if (use.place.is_header) continue;
-    subjects.insert(use.own_key().subject());
-    if (use.has_own_rule) met.insert(own_rule_of(draft.layout, use)->first);
-  }
-  std::erase_if(draft.layout.rows, [&](const auto& entry) {
-    const RowIdentity& row = entry.first;
-    // One that names the other rows' quantities may be another portfolio's.
-    return (row.portfolio.empty() || row.portfolio == draft.reading->portfolio) && row.others.empty() &&
-           entry.second.effect != Effect::kCount && subjects.contains(row.subject()) && !met.contains(row);
-  });
+  forget_changed(draft.layout.rows, *draft.reading,
+                 [](const Rule& rule) { return rule.effect != Effect::kCount; });
+  forget_changed(draft.layout.row_aliases, *draft.reading, [](const std::string&) { return true; });
 }
 
 void reopen_choices(Draft& draft) {
@@ -224,15 +246,15 @@ void reopen_choices(Draft& draft) {
   };
   for (std::size_t index = 0; index < draft.reading->rows.size(); ++index) {
     const RowReading& use = draft.reading->rows[index];
-    // Patterns, and a wording that counts or negates, are written only by hand and for every file.
+    // Patterns, and a wording that holds something, are written only by hand and for every file.
     if (!use.is_ruled || use.has_own_rule || is_pattern(use.line_key)) continue;
     const Rule& rule = draft.layout.lines.at(use.line_key);
-    if (rule.effect != Effect::kCount && rule.effect != Effect::kMinus && !suits_wording(draft, index, rule))
+    if (!rule.holds_something() && !suits_wording(draft, index, rule))
       reopen(index, "this choice may have been made for another row");
   }
   for (const News& news : draft.reading->news) {
     if (news.kind == News::Kind::kChangedRow)
-      reopen(news.row, "it or its portfolio has changed since a choice was made on it");
+      reopen(news.row, "a choice was made on a row like it, which may not hold for this one");
   }
 }
 
@@ -256,12 +278,13 @@ void take_line_answers(Draft& draft) {
     const bool drops_amount = wording->second.effect == Effect::kSkip &&
                               (saved == nullptr || saved->effect != Effect::kSkip) &&
                               has_only_value(draft, index);
-    if (rule == nullptr || (drops_amount && !rows[index].shares_wording) ||
+    if (rule == nullptr || (drops_amount && rows[index].others_alike == 0) ||
         !is_same_choice(*rule, wording->second) || chosen_before.contains(rows[index].own_key().subject()))
       shared.erase(wording);
   }
   for (const auto& [index, rule] : answers)
-    (shared.contains(rows[index].line_key) ? set_rule : set_own_rule)(draft, index, {rule});
+    (shared.contains(rows[index].line_key) ? set_rule : set_own_rule)(draft, index,
+                                                                      answer_on_line(draft, index, rule));
 }
 
 void reconcile_rows(Draft& draft) {
@@ -277,14 +300,20 @@ void reconcile_rows(Draft& draft) {
       set_own_rule(draft, index, {{.effect = Effect::kMinus, .open = true}});
     } else if (is_left_out && draft.used.contains(draft.line_id(index))) {
       set_own_rule(draft, index, {rule});
+    } else if (rule.is_cash() && use.has_own_rule && !draft.used.contains(draft.line_id(index)) &&
+               (is_left_out || use.effect == Effect::kUnclear)) {
+      // One of its values leaves it out, and a guess that is still open is not saved.
+      set_own_rule(draft, index, {{rule.effect, rule.argument, true}});
     } else if (is_left_out && use.has_own_rule) {
       set_own_rule(draft, index, {{.effect = Effect::kSkip, .open = true}});
-    } else if (use.effect == Effect::kCash && use.is_in_section && !use.has_own_rule) {
+    } else if (use.effect == Effect::kCash && use.is_in_section && !rule.open &&
+               !has_confirmed_rule(draft, use)) {
       const bool is_open = !draft.used.contains(draft.line_id(index));
       set_own_rule(draft, index,
                    {{rule.effect, rule.argument, is_open}, "does the title above apply to this cash?"});
-    } else if (use.effect == Effect::kCash && use.may_be_left_out && (rule.open || !use.has_own_rule)) {
-      const bool is_open = !draft.used.contains(draft.line_id(index));
+    } else if (use.effect == Effect::kCash && use.may_be_left_out &&
+               (rule.open || !has_confirmed_rule(draft, use))) {
+      const bool is_open = rule.open || !draft.used.contains(draft.line_id(index));
       const bool is_filtered = is_open && !draft.choices.only.empty();
       set_own_rule(draft, index,
                    {is_filtered ? Rule{Effect::kSkip, "", true} : Rule{rule.effect, rule.argument, is_open},

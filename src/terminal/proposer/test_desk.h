@@ -108,9 +108,10 @@ struct Desk {
     const std::string obstacle =
         obstacle_to_confirming(*last.portfolio, code.empty() ? last.portfolio->code : code);
     if (!obstacle.empty()) return obstacle;
-    const Layout layout = layout_to_confirm(*last.portfolio);
-    std::erase_if(file.layouts, [&](const SavedLayout& saved) { return saved.name == layout_name(layout); });
-    file.layouts.push_back({layout_name(layout), layout});
+    for (SavedLayout& saved : layouts_to_save(layout_to_confirm(*last.portfolio), file.layouts)) {
+      std::erase_if(file.layouts, [&](const SavedLayout& earlier) { return earlier.name == saved.name; });
+      file.layouts.push_back(std::move(saved));
+    }
     file.choices = {};
     return value_again();
   }
@@ -168,5 +169,8 @@ struct Desk {
                        fmt::join(totals, "; "));
   }
 };
+
+/// All of its files are of one portfolio.
+inline Desk named_desk() { return {.file = {.portfolio = "book"}}; }
 
 }  // namespace kestrel::valuation

@@ -48,8 +48,7 @@ void doubt_odd_rows(Draft& draft, const std::vector<UnreadFigure>& figures, bool
   }
   if (odd.size() > fitting) return;
   for (const std::size_t index : odd) {
-    const RowReading& use = draft.reading->rows[index];
-    if (use.has_own_rule || was_counted(draft.base, use.identity.value().symbol)) continue;
+    if (draft.reading->rows[index].has_own_rule) continue;
     reopen_row(draft, index, "its figure in a free column does not fit, as those of the other rows do");
   }
 }

@@ -163,6 +163,7 @@ TEST(WholeFiles, ThoseOfTheTrialsReachTheirTotalsAndTheNextDaysNeedNoStep) {
   for (std::size_t day = 0; day + 1 < files.size(); day += 2) {
     const SampleFile& next = files[day + 1];
     Desk desk = files[day].new_desk();
+    desk.file.portfolio = files[day].name;
     EXPECT_EQ(files[day].under_true_layout(desk), files[day].total) << files[day].name;
     EXPECT_EQ(desk.value(next.text), next.total)
         << next.name << ": " << testing::PrintToString(desk.last.portfolio->assumed);

@@ -37,6 +37,11 @@ std::string currency_code(std::string_view text) {
   return code;
 }
 
+bool is_currency_code(std::string_view text) {
+  return text.size() == 3 &&
+         std::ranges::all_of(text, [](char byte) { return is_capital(byte) || is_small(byte); });
+}
+
 double units_per_dollar(std::string_view code) {
   static const std::map<std::string_view, double> kUnits = {
       {"AED", 3.7}, {"AUD", 1.5},   {"BRL", 5.5},  {"CAD", 1.35}, {"CHF", 0.87}, {"CLP", 900},  {"CNH", 7},

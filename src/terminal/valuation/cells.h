@@ -17,6 +17,8 @@ inline constexpr std::string_view kSameQuantity = "<quantity>";  ///< Equal to t
 
 /// In capitals, but a small last letter marks a minor unit and stays. GBp is GBX.
 std::string currency_code(std::string_view text);
+/// Whether it has three letters.
+bool is_currency_code(std::string_view text);
 /// A rough figure, which tells a rate from a split or a multiplier and values nothing. It is 0 for rarer
 /// codes, such as ALL and AMD, which are left to be tickers.
 double units_per_dollar(std::string_view code);

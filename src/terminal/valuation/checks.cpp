@@ -461,7 +461,7 @@ class Checker {
                     fmt::format("it is in {}, and its alias {} in {}", line.currency, in_quotes(holding.key),
                                 line.quote.currency));
     if (holding.name.empty() || holding.name == holding.symbol) return;
-    const std::string_view name = market_.name_if_aired(holding.key);
+    const std::string_view name = market_.name(holding.key);
     if (!name.empty() && !are_alike_names(holding.name, name))
       note_mismatch(line.index, folded(holding.name) + " as " + folded(name),
                     layout_.names_of(holding.symbol).contains(folded(holding.name)),

@@ -38,10 +38,8 @@ std::optional<Effect> Rule::effect_below() const {
 
 Rule parse_rule(std::string_view text) {
   const std::string_view argument = text.substr(std::min(text.find(' '), text.size() - 1) + 1);
-  const auto is_letter = [](char byte) { return (byte | ' ') >= 'a' && (byte | ' ') <= 'z'; };
   const bool is_owed = text.starts_with("owed ");
-  if ((is_owed || text.starts_with("cash ")) && argument.size() == 3 &&
-      std::ranges::all_of(argument, is_letter))
+  if ((is_owed || text.starts_with("cash ")) && is_currency_code(argument))
     return {is_owed ? Effect::kOwed : Effect::kCash, currency_code(argument)};
   if (text.starts_with("times ") && Amount::parse(argument)) return {Effect::kTimes, std::string(argument)};
   const auto* name = std::ranges::find(kEffectNames, text);

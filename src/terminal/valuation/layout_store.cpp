@@ -8,6 +8,7 @@
 #include "base/os/file.h"
 #include "base/record/basics.h"
 #include "terminal/valuation/cells.h"
+#include "terminal/valuation/own_choices.h"
 
 namespace kestrel::valuation {
 namespace {
@@ -16,6 +17,7 @@ namespace fs = std::filesystem;
 
 constexpr std::size_t kMostSavedLayouts = 1000;
 constexpr std::size_t kLongestStem = 40;
+constexpr std::string_view kPortfoliosFolder = "portfolios";
 
 std::vector<fs::path> layout_files(const fs::path& folder) {
   std::vector<fs::path> files;
@@ -40,6 +42,41 @@ const SavedLayouts& shipped_layouts() {
   return kShipped;
 }
 
+/// Those whose names start so.
+SavedLayouts layouts_in(const fs::path& folder, const std::string& start = "") {
+  SavedLayouts layouts;
+  for (const fs::path& file : layout_files(folder)) {
+    if (!file.filename().string().starts_with(start)) continue;
+    try {
+      const Bytes text = os::read_file(file);
+      layouts.push_back({file.stem(), parse_layout(std::string(text.begin(), text.end()))});
+    } catch (const std::runtime_error& error) {
+      throw InputError(fmt::format("the layout {}: {}", file.string(), error.what()));
+    }
+  }
+  return layouts;
+}
+
+/// Each day's file of a portfolio with no name has its own layout. To drop one only makes that file ask
+/// again.
+void drop_oldest_unnamed(const fs::path& folder) {
+  std::vector<fs::path> files = layout_files(folder);
+  if (files.size() < kMostSavedLayouts) return;
+  std::erase_if(files, [](const fs::path& file) { return is_named(file.filename().string()); });
+  if (!files.empty())
+    fs::remove(std::ranges::min(files, {}, [](const fs::path& file) { return fs::last_write_time(file); }));
+}
+
+void write_layout(const fs::path& folder, const SavedLayout& saved) {
+  const fs::path file = folder / fs::path(saved.name + ".toml").filename();
+  if (!fs::exists(file) && !saved.layout.portfolio.empty()) drop_oldest_unnamed(folder);
+  if (!fs::exists(file) && layout_files(folder).size() >= kMostSavedLayouts)
+    throw InputError(fmt::format("{} has {} layouts already", folder.string(), kMostSavedLayouts));
+  os::make_folder(folder);
+  const std::string text = to_toml(saved.layout);
+  os::write_file(file, Bytes(text.begin(), text.end()), os::kPrivateFile);
+}
+
 }  // namespace
 
 std::string layout_name(const Layout& layout) {
@@ -48,6 +85,7 @@ std::string layout_name(const Layout& layout) {
     for (const Column& column : table.columns) headers += folded(column.header) + ",";
     if (table.has_header()) continue;
     for (const auto& [symbol, names] : layout.known) headers += folded(symbol) + ",";
+    for (const auto& [subject, owners] : layout.asks) headers += folded(subject) + ",";
   }
   std::string stem;
   for (const std::string& word : words_of(headers)) {
@@ -69,36 +107,31 @@ fs::path firm_layout_folder(const fs::path& terminal_file) {
   return fs::absolute(terminal_file).parent_path() / "layouts";
 }
 
-SavedLayouts layouts_in(const fs::path& folder) {
-  SavedLayouts layouts;
-  for (const fs::path& file : layout_files(folder)) {
-    try {
-      const Bytes text = os::read_file(file);
-      layouts.push_back({file.stem(), parse_layout(std::string(text.begin(), text.end()))});
-    } catch (const std::runtime_error& error) {
-      throw InputError(fmt::format("the layout {}: {}", file.string(), error.what()));
-    }
-  }
-  return layouts;
-}
-
-SavedLayouts layouts_with_shipped(std::initializer_list<fs::path> folders) {
-  SavedLayouts layouts;
-  for (const fs::path& folder : folders) std::ranges::move(layouts_in(folder), std::back_inserter(layouts));
+SavedLayouts layouts_with_shipped(const fs::path& own, const fs::path& firm, const std::string& portfolio) {
+  SavedLayouts layouts = layouts_in(own);
+  std::ranges::move(layouts_in(firm), std::back_inserter(layouts));
+  if (!own.empty() && !portfolio.empty())
+    std::ranges::move(layouts_in(own / kPortfoliosFolder, portfolio), std::back_inserter(layouts));
   layouts.insert(layouts.end(), shipped_layouts().begin(), shipped_layouts().end());
   return layouts;
 }
 
-void save_layout(const fs::path& folder, const Layout& layout) try {
+SavedLayouts layouts_to_save(const Layout& confirmed, const SavedLayouts& saved) {
+  SavedLayouts layouts;
+  const std::string name = layout_name(shared_part(confirmed));
+  const auto earlier = std::ranges::find(saved, name, &SavedLayout::name);
+  if (auto shared = shared_after(confirmed, earlier == saved.end() ? Layout() : earlier->layout))
+    layouts.push_back({name, std::move(*shared)});
+  layouts.push_back({confirmed.portfolio + "-" + layout_name({.tables = confirmed.tables}), confirmed});
+  return layouts;
+}
+
+void save_layout(const fs::path& folder, const Layout& confirmed) try {
   if (folder.empty()) throw InputError("there is no folder for this user's layouts");
   static std::mutex one_writer;
   const std::scoped_lock lock(one_writer);
-  const fs::path file = folder / (layout_name(layout) + ".toml");
-  if (!fs::exists(file) && layout_files(folder).size() >= kMostSavedLayouts)
-    throw InputError(fmt::format("{} has {} layouts already", folder.string(), kMostSavedLayouts));
-  os::make_folder(folder);
-  const std::string text = to_toml(layout);
-  os::write_file(file, Bytes(text.begin(), text.end()), os::kPrivateFile);
+  for (const SavedLayout& saved : layouts_to_save(confirmed, layouts_in(folder)))
+    write_layout(saved.layout.portfolio.empty() ? folder : folder / kPortfoliosFolder, saved);
 } catch (const std::system_error& error) {
   throw InputError(error.what());
 }

@@ -11,6 +11,7 @@ struct SavedLayout {
   std::string name;
   Layout layout;
   bool is_shipped = false;  ///< It gives way to any other that knows the file's header.
+  bool is_given = false;    ///< Its user supplied it for this file, so all that it says holds.
 };
 using SavedLayouts = std::vector<SavedLayout>;
 
@@ -19,14 +20,17 @@ std::filesystem::path own_layout_folder();
 /// The firm's, which Kestrel never writes.
 std::filesystem::path firm_layout_folder(const std::filesystem::path& terminal_file);
 
-/// The folder's *.toml files, in order. It may be missing. Throws an InputError that names a broken one.
-SavedLayouts layouts_in(const std::filesystem::path& folder);
-/// Those, for each folder, and the ones that come with the program.
-SavedLayouts layouts_with_shipped(std::initializer_list<std::filesystem::path> folders);
+/// The *.toml files of the user's folder and the firm's, the user's layouts of this portfolio, and those that
+/// come with the program. A folder may be missing. Throws an InputError that names a broken file.
+SavedLayouts layouts_with_shipped(const std::filesystem::path& own, const std::filesystem::path& firm = {},
+                                  const std::string& portfolio = "");
 
 /// From its headers. Files with none are told apart by their symbols.
 std::string layout_name(const Layout& layout);
-/// Replaces the folder's layout of the same name. Throws InputError.
-void save_layout(const std::filesystem::path& folder, const Layout& layout);
+/// What the confirmation of a portfolio's layout saves: itself, and what it shares with those in `saved`.
+/// Each replaces the layout of its name.
+SavedLayouts layouts_to_save(const Layout& confirmed, const SavedLayouts& saved);
+/// Writes those. Throws InputError.
+void save_layout(const std::filesystem::path& folder, const Layout& confirmed);
 
 }  // namespace kestrel::valuation

@@ -7,11 +7,14 @@
 #include "base/record/text.h"
 #include "terminal/valuation/cells.h"
 #include "terminal/valuation/layout.h"
+#include "terminal/valuation/own_choices.h"
 
 namespace kestrel::valuation {
 namespace {
 
-constexpr std::int64_t kLayoutFormat = 1;
+constexpr std::int64_t kLayoutFormat = 2;
+/// It does not say whose its choices are.
+constexpr std::int64_t kOwnerlessFormat = 1;
 
 std::string toml_string(std::string_view text) {
   std::ostringstream out;
@@ -37,7 +40,18 @@ std::string toml_column(const Column& column) {
   for (const auto& [value, rule] : column.values)
     values.push_back(toml_string(value) + " = " + toml_rule(rule));
   if (!values.empty()) text += fmt::format(", values = {{ {} }}", fmt::join(values, ", "));
+  std::vector<std::string> rows;
+  for (const auto& [value, wordings] : column.only_on)
+    rows.push_back(toml_string(value) + " = " + toml_list(wordings));
+  if (!rows.empty()) text += fmt::format(", only_on = {{ {} }}", fmt::join(rows, ", "));
   return text + " },\n";
+}
+
+std::string toml_row(const RowIdentity& row) {
+  return fmt::format(
+      "\n[[rows]]\nsymbol = {}\nwording = {}\nquantity = {}\nearlier = {}\nportfolio = {}\ntitle = {}\n",
+      toml_string(row.symbol), toml_string(row.wording), toml_string(row.quantity), row.earlier,
+      toml_string(row.portfolio), toml_string(row.title));
 }
 
 /// An empty one stands for a setting that is left out.
@@ -93,14 +107,35 @@ std::set<std::string> folded_texts_at(const toml::node* node) {
   return texts;
 }
 
+TextSets text_sets_at(const toml::node* node) {
+  TextSets sets;
+  for (const auto& [key, texts] : table_at(node)) {
+    std::set<std::string>& set = sets[std::string(key.str())];
+    for (const toml::node& item : list_at(&texts)) set.insert(text_at(&item));
+  }
+  return sets;
+}
+
+void add_row(Layout& layout, const toml::node& node) {
+  // The first format has `others`. Its rows name no portfolio's id, so they only raise questions.
+  const toml::table& row = with_only(
+      &node, {"symbol", "wording", "quantity", "earlier", "portfolio", "title", "others", "is", "alias"});
+  const RowIdentity key{text_at(row.get("symbol")),    text_at(row.get("wording")),
+                        text_at(row.get("quantity")),  row["earlier"].value_or(0),
+                        text_at(row.get("portfolio")), text_at(row.get("title"))};
+  if (row.contains("alias")) layout.row_aliases[key] = text_at(row.get("alias"));
+  if (row.contains("is") || !row.contains("alias")) layout.rows[key] = choice_at(row.get("is"), parse_rule);
+}
+
 Table table_from(const toml::node& node) {
   Table table;
   for (const toml::node& item : list_at(with_only(&node, {"columns"}).get("columns"))) {
-    const toml::table& column = with_only(&item, {"header", "is", "values", "currency", "per_dollar"});
+    const toml::table& column =
+        with_only(&item, {"header", "is", "values", "currency", "per_dollar", "only_on"});
     table.columns.push_back({text_at(column.get("header")),
                              column.contains("is") ? choice_at(column.get("is"), parse_role) : Role::kListed,
                              rules_at(column.get("values")), text_at(column.get("currency")),
-                             column["per_dollar"].value_or(0.0)});
+                             column["per_dollar"].value_or(0.0), false, text_sets_at(column.get("only_on"))});
   }
   return table;
 }
@@ -117,6 +152,7 @@ char character_at(const toml::node* node, std::string_view allowed, char otherwi
 
 std::string to_toml(const Layout& layout) {
   std::string text = fmt::format("format = {}\n", kLayoutFormat);
+  if (!layout.portfolio.empty()) text += "portfolio = " + toml_string(layout.portfolio) + "\n";
   if (layout.decimal_mark != 0) {
     text += fmt::format("decimal_mark = \"{}\"\nseparator = {}\n", layout.decimal_mark,
                         toml_string({&layout.separator, 1}));
@@ -133,51 +169,50 @@ std::string to_toml(const Layout& layout) {
     for (const Column& column : table.columns) text += toml_column(column);
     text += "]\n";
   }
-  for (const auto& [row, rule] : layout.rows) {
-    text += fmt::format(
-        "\n[[rows]]\nsymbol = {}\nwording = {}\nquantity = {}\nearlier = {}\nportfolio = {}\nothers = {}\nis "
-        "= {}\n",
-        toml_string(row.symbol), toml_string(row.wording), toml_string(row.quantity), row.earlier,
-        toml_string(row.portfolio), toml_string(row.others), toml_rule(rule));
-  }
+  for (const auto& [row, rule] : layout.rows) text += toml_row(row) + "is = " + toml_rule(rule) + "\n";
+  for (const auto& [row, key] : layout.row_aliases)
+    text += toml_row(row) + "alias = " + toml_string(key) + "\n";
   const auto add_section = [&](std::string_view name, const auto& entries, const auto& spell) {
     if (!entries.empty()) text += fmt::format("\n[{}]\n", name);
     for (const auto& [key, value] : entries) text += toml_string(key) + " = " + spell(value) + "\n";
   };
   add_section("lines", layout.lines, toml_rule);
   add_section("aliases", layout.aliases, toml_string);
+  add_section("sums", layout.sums, toml_list);
+  add_section("asks", layout.asks, toml_list);
   add_section("known", layout.known, toml_list);
   return text;
 }
 
 Layout parse_layout(std::string_view toml) try {
   const toml::table file = toml::parse(toml);
-  if (file["format"].value<std::int64_t>() != kLayoutFormat)
-    throw InputError(fmt::format("this release reads layouts with format = {}", kLayoutFormat));
-  with_only(&file, {"format", "decimal_mark", "separator", "mark_is_firm", "repeats", "repeated_tables",
-                    "required", "signs", "overrules", "tables", "rows", "lines", "aliases", "known"});
-  Layout layout{.lines = rules_at(file.get("lines")),
+  const std::int64_t format = file["format"].value_or(std::int64_t{0});
+  if (format != kLayoutFormat && format != kOwnerlessFormat)
+    throw InputError(
+        fmt::format("this release reads layouts with format = {} or {}", kOwnerlessFormat, kLayoutFormat));
+  with_only(&file, {"format", "portfolio", "decimal_mark", "separator", "mark_is_firm", "repeats",
+                    "repeated_tables", "required", "signs", "overrules", "tables", "rows", "lines", "aliases",
+                    "sums", "asks", "known"});
+  Layout layout{.portfolio = text_at(file.get("portfolio")),
+                .lines = rules_at(file.get("lines")),
+                .asks = text_sets_at(file.get("asks")),
                 .decimal_mark = character_at(file.get("decimal_mark"), ".,", 0),
                 .separator = character_at(file.get("separator"), ",;\t|", ','),
                 .mark_is_firm = node_as<toml::value<bool>>(file.get("mark_is_firm"), "true or false").get(),
                 .required = folded_texts_at(file.get("required")),
                 .signs = folded_texts_at(file.get("signs")),
+                .sums = text_sets_at(file.get("sums")),
                 .overrules = folded_texts_at(file.get("overrules"))};
   if (node_as<toml::value<bool>>(file.get("repeats"), "true or false").get()) layout.repeats.emplace();
   if (node_as<toml::value<bool>>(file.get("repeated_tables"), "true or false").get())
     layout.repeated_tables.emplace();
   for (const toml::node& table : list_at(file.get("tables"))) layout.tables.push_back(table_from(table));
-  for (const toml::node& item : list_at(file.get("rows"))) {
-    const toml::table& row =
-        with_only(&item, {"symbol", "wording", "quantity", "earlier", "portfolio", "others", "is"});
-    layout.rows[{text_at(row.get("symbol")), text_at(row.get("wording")), text_at(row.get("quantity")),
-                 row["earlier"].value_or(0), text_at(row.get("portfolio")), text_at(row.get("others"))}] =
-        choice_at(row.get("is"), parse_rule);
-  }
+  for (const toml::node& row : list_at(file.get("rows"))) add_row(layout, row);
   for (const auto& [spelling, key] : table_at(file.get("aliases")))
     layout.aliases.emplace(spelling.str(), text_at(&key));
   for (const auto& [symbol, names] : table_at(file.get("known")))
     layout.known.emplace(symbol.str(), folded_texts_at(&names));
+  if (format == kOwnerlessFormat) disown_choices(layout);
   return layout;
 } catch (const toml::parse_error& error) {
   throw InputError(fmt::format("line {}: {}", error.source().begin.line, error.description()));

@@ -19,13 +19,6 @@ std::string_view Market::name(const std::string& key) {
   return {};
 }
 
-std::string_view Market::name_if_aired(const std::string& key) {
-  const Quote& quote = need(key);
-  if (quote.name) return *quote.name;
-  heeds_names_ = true;
-  return {};
-}
-
 bool Market::learn(const std::string& key, Quote quote) {
   const auto [place, is_new] = quotes_.try_emplace(key);
   Quote& known = place->second;
@@ -41,14 +34,13 @@ bool Market::learn(const std::string& key, Quote quote) {
   }
   if (known.name || !quote.name) return false;
   known.name = std::move(quote.name);
-  return awaits_names_ || heeds_names_;
+  return awaits_names_;
 }
 
 void Market::forget_questions() {
   wanted_.clear();
   wished_.clear();
   awaits_names_ = false;
-  heeds_names_ = false;
 }
 
 }  // namespace kestrel::valuation

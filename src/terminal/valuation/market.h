@@ -36,8 +36,6 @@ class Market {
   }
   /// Empty if the feed has none, or if it is awaited.
   std::string_view name(const std::string& key);
-  /// The same for a name that no total waits for.
-  std::string_view name_if_aired(const std::string& key);
 
   /// Says whether a file might now be read otherwise.
   bool learn(const std::string& key, Quote quote);
@@ -51,7 +49,6 @@ class Market {
 
   bool has_names_;
   bool awaits_names_ = false;
-  bool heeds_names_ = false;
   std::unordered_map<std::string, Quote> quotes_;
   std::set<std::string> wanted_;
   std::set<std::string> wished_;

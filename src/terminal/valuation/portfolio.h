@@ -48,6 +48,7 @@ struct ReviewRow {
   Row row;
   std::optional<std::size_t> table;
   std::string_view use;  ///< What became of it.
+  std::string alias_id;  ///< Of the question that gives it an alias, if it can have one.
 };
 
 /// What a person needs in order to settle a file.
@@ -66,6 +67,7 @@ enum class Basis : std::uint8_t { kUnconfirmed, kStandard, kLayout };
 inline constexpr auto kBasisNames = std::to_array<std::string_view>({"unconfirmed", "standard", "layout"});
 
 struct Portfolio {
+  std::string id;
   std::vector<Holding> holdings;
   std::vector<std::uint64_t> skipped_lines;  ///< Below the first header.
   Basis basis = Basis::kUnconfirmed;

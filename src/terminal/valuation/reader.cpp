@@ -1,7 +1,6 @@
 #include "terminal/valuation/reader.h"
 
 #include <fmt/format.h>
-#include <xxhash.h>
 
 #include <algorithm>
 #include <functional>
@@ -76,10 +75,16 @@ struct Verdict {
   }
 };
 
+/// A choice that holds for any amount stands also for those that were made at earlier amounts.
+void note_met(std::set<RowIdentity>& met, const RowIdentity& found, const RowReading& use) {
+  met.insert({found, use.group_key()});
+  if (found.quantity.empty()) met.insert(found.with_any_amount());
+}
+
 class Reader {
  public:
-  Reader(const Sheet& sheet, const Layout& layout, const Aliases& aliases)
-      : sheet_(sheet), layout_(layout), aliases_(aliases) {
+  Reader(const Sheet& sheet, const Layout& layout, const Aliases& aliases, const std::string& portfolio)
+      : sheet_(sheet), layout_(layout), aliases_(aliases), reading_{.portfolio = portfolio} {
     for (const auto& [wording, rule] : layout.lines) {
       if (is_pattern(wording)) patterns_.emplace_back(wording);
     }
@@ -99,8 +104,8 @@ class Reader {
       enter_table();
       if (!use.place.is_header) identify(use);
     }
-    identify_portfolio();
     identify_titles();
+    count_rows_alike();
     for (index_ = 0; index_ < places.size(); ++index_) {
       enter_table();
       if (!places[index_].is_header) {
@@ -113,6 +118,7 @@ class Reader {
     }
     if (std::cmp_greater(std::ranges::count(reading_.holdings, true, &Holding::has_quantity), kMaxHoldings))
       throw InputError(fmt::format("the file passes {} holdings", kMaxHoldings));
+    look_for_choices_elsewhere();
     look_for_what_is_missing();
     return std::move(reading_);
   }
@@ -161,18 +167,9 @@ class Reader {
     return &found->second;
   }
 
-  [[nodiscard]] bool has_year_in_label() const {
-    const auto is_year = [](const std::string& word) {
-      return word.size() == 4 && word.starts_with("20") && any_number_in(word);
-    };
-    return std::ranges::any_of(row().cells, [&](const std::string& text) {
-      return !figure_in(text, reading_.decimal_mark) && std::ranges::any_of(words_of(text), is_year);
-    });
-  }
-
   bool is_of_another_day(const RowReading& use) {
     const std::string& wording = use.line_key;
-    if (wording.find(kDate) == std::string::npos && (use.identity || !has_year_in_label())) return false;
+    if (wording.find(kDate) == std::string::npos) return false;
     const auto is_alike = [](const std::string& one, const std::string& other) {
       return one == other || any_number_in(one);
     };
@@ -187,51 +184,38 @@ class Reader {
     RowIdentity& key = is_holding ? use.identity.emplace() : use.line_identity;
     key = {std::string(is_holding ? cell(Role::kSymbol) : ""), use.line_key,
            is_holding ? use.quantity->text() : folded(csv::line_text(row().cells))};
+    key.portfolio = reading_.portfolio;
     key.earlier = likes_[use.line_key + "\n" + key.quantity]++;
     // Lines of one wording on several days, such as an opening and a closing balance, have a choice each.
     if (is_of_another_day(use)) use.line_key.insert(0, kAnotherDay);
+    if (!is_holding) key.wording = use.line_key;
   }
 
-  /// Cash changes from day to day, so it tells no portfolio from another.
-  static std::uint32_t hash_of_position(const RowReading& use) {
-    if (!use.identity || is_currency(use.identity->symbol) ||
-        std::ranges::count(words_of(use.identity->symbol), "cash") > 0)
-      return 0;
-    const std::string position = use.identity->symbol + "\n" + use.identity->quantity;
-    return XXH32(position.data(), position.size(), 0);
+  void count_rows_alike() {
+    std::unordered_map<std::string_view, std::unordered_map<std::string_view, std::int64_t>> rows;
+    const auto count_of = [&](const RowReading& use) -> auto& {
+      return rows[use.own_key().title][use.own_key().wording];
+    };
+    for (const RowReading& use : reading_.rows) ++count_of(use);
+    for (RowReading& use : reading_.rows) use.others_alike = count_of(use) - 1;
   }
 
-  void identify_portfolio() {
-    std::uint32_t positions = 0;
-    std::set<std::string_view> symbols;
-    std::unordered_map<std::string_view, std::size_t> wordings;
-    for (const RowReading& use : reading_.rows) {
-      if (use.identity) symbols.insert(use.identity->symbol);
-      positions += hash_of_position(use);
-      ++wordings[use.own_key().wording];
-    }
-    reading_.portfolio = fingerprint(fmt::to_string(fmt::join(symbols, "\n")));
-    for (RowReading& use : reading_.rows) {
-      RowIdentity& key = use.identity ? *use.identity : use.line_identity;
-      key.portfolio = reading_.portfolio;
-      key.others = fmt::format("{:08x}", positions - hash_of_position(use));
-      use.shares_wording = wordings[key.wording] > 1;
-    }
-  }
-
-  /// What a title means depends on the lines above it, and on which of them have holdings.
+  /// What a title means depends on the lines above it, and on which of them have holdings. What any other row
+  /// means depends on its title.
   void identify_titles() {
     std::string outline;
+    std::string title;
     for (std::size_t index = 0; index < reading_.rows.size(); ++index) {
       RowReading& use = reading_.rows[index];
       if (use.identity) end_of_holdings_ = index + 1;
       if (use.identity && !outline.ends_with('\n')) outline += '\n';
       use.is_title = !use.identity && !use.place.is_header && !has_number(sheet_.rows[index]);
+      if (!use.is_title) (use.identity ? *use.identity : use.line_identity).title = title;
       if (use.identity || use.place.is_header || use.line_key == kNumber) continue;
       outline = fingerprint(outline.append(use.line_identity.wording));
       if (!use.is_title) continue;
       use.line_identity.portfolio = outline;
-      use.line_identity.others.clear();
+      title = use.line_identity.wording;
     }
     for (std::size_t index = end_of_holdings_; index < reading_.rows.size(); ++index) {
       RowReading& use = reading_.rows[index];
@@ -244,12 +228,14 @@ class Reader {
   }
 
   const Rule* find_rule(RowReading& use) {
-    const auto found = own_rule_of(layout_, use);
+    const auto found = own_choice_in(layout_.rows, use);
     if (found == layout_.rows.end()) return find_line_rule(use);
-    met_rows_.insert(found->first);
+    note_met(met_rows_, found->first, use);
     met_lines_.insert(use.line_key);
     use.has_own_rule = true;
-    use.is_exempt = found->second.effect == Effect::kCount || found->second.effect == Effect::kMinus;
+    // The checks are overruled only for the quantity that was shown.
+    use.is_exempt = (found->second.effect == Effect::kCount || found->second.effect == Effect::kMinus) &&
+                    !found->first.quantity.empty();
     return &found->second;
   }
 
@@ -412,22 +398,27 @@ class Reader {
     if (const auto number = only_number(true)) use.value = number->approximate();
   }
 
-  /// A name takes precedence, since one symbol may stand for two securities.
-  [[nodiscard]] const std::string* alias_of(const Holding& holding) const {
-    for (const Aliases* aliases : {&aliases_, &layout_.aliases}) {
+  /// The user's file of aliases comes first. A name takes precedence, since one symbol may stand for two
+  /// securities.
+  const std::string* find_alias(RowReading& use, const Holding& holding) {
+    const auto alias_in = [&](const Aliases& aliases) -> const std::string* {
       for (const std::string* spelling : {&holding.name, &holding.symbol}) {
-        if (const auto found = aliases->find(*spelling); found != aliases->end()) return &found->second;
+        if (const auto found = aliases.find(*spelling); found != aliases.end()) return &found->second;
       }
-    }
-    return nullptr;
-  }
-
-  /// An alias that was confirmed under one name says nothing of another security with that symbol.
-  [[nodiscard]] bool has_other_name(const Holding& holding) const {
+      return nullptr;
+    };
+    const std::string* alias = alias_in(aliases_);
+    const auto own = own_choice_in(layout_.row_aliases, use);
+    const bool is_own = own != layout_.row_aliases.end();
+    if (is_own) note_met(met_aliases_, own->first, use);
+    use.is_aliased = alias != nullptr || is_own;
+    if (alias != nullptr) return alias;
+    alias = is_own ? &own->second : alias_in(layout_.aliases);
+    use.has_saved_alias = alias != nullptr;
+    // One that a layout has for every row says nothing of a security with another name than it knows.
     const std::set<std::string>& names = layout_.names_of(holding.symbol);
-    if (holding.name.empty() || names.contains(folded(holding.name))) return false;
-    const auto others = layout_.known.find(alias_names_key(holding.symbol));
-    return others == layout_.known.end() ? !names.empty() : !others->second.contains(folded(holding.name));
+    use.is_aliased = is_own || (alias != nullptr && (names.empty() || names.contains(folded(holding.name))));
+    return alias;
   }
 
   void add_holding(RowReading& use, Verdict verdict) {
@@ -438,16 +429,14 @@ class Reader {
     if (is_blank(holding.symbol) || (!use.identity && any_number_in(holding.symbol)))
       holding.symbol = *std::ranges::find_if_not(row().cells, &std::string::empty);
     if (is_blank(holding.name)) holding.name.clear();
-    const std::string* alias = alias_of(holding);
-    const auto saved = layout_.aliases.find(holding.symbol);
-    use.has_saved_alias = saved != layout_.aliases.end() && alias == &saved->second;
-    use.is_aliased = alias != nullptr && !(use.has_saved_alias && has_other_name(holding));
+    const std::string* alias = find_alias(use, holding);
     if (use.effect == Effect::kOwed) use.effect = Effect::kCash;
     if (alias != nullptr && alias->starts_with("cash:")) {
       use.effect = Effect::kCash;
       verdict.currency = currency_code(alias->substr(alias->find(':') + 1));
-      if (!use.is_aliased)
-        holding.doubt = "its alias to cash was confirmed under another name: give it again";
+      if (!is_currency_code(verdict.currency))
+        holding.doubt =
+            fmt::format("its alias {} needs a currency's three letters, as in cash:EUR", in_quotes(*alias));
     }
     const std::optional<Amount> quantity =
         use.effect == Effect::kCash ? cash_amount(use, holding) : full_quantity(use);
@@ -461,8 +450,9 @@ class Reader {
     if (use.effect == Effect::kCash) {
       name_cash(holding, verdict.currency);
       if (verdict.has_listed_factor) holding.doubt = kConflictOfChoices;
-      if (use.own_key().earlier > 0 && !use.has_own_rule && !layout_.repeats && holding.quantity.sign() != 0)
-        tell(News::Kind::kRepeat, "the same cash is on an earlier line");
+      if (!use.has_own_rule && holding.quantity.sign() != 0 &&
+          !cash_wordings_.insert(use.own_key().wording).second)
+        tell(News::Kind::kChangedRow, "an earlier line of cash has the same words");
     } else if (use.effect == Effect::kUnclear) {
       holding.doubt = use.identity ? "it is not known what this line is"
                       : quantity   ? "no symbol"
@@ -516,26 +506,50 @@ class Reader {
       tell(News::Kind::kRepeat, in_quotes(holding.symbol) + " has several rows");
   }
 
-  void look_for_what_is_missing() {
-    // A portfolio's own choices on a symbol outrank those of other portfolios.
+  /// Tells of each row that `lacks` a choice of this kind, though one was made on its symbol or its words:
+  /// for another file, or on a row of this portfolio that is gone. `kind` starts their subjects in the
+  /// layout's asks.
+  template <class Choice>
+  void look_for_choices_elsewhere(const std::map<RowIdentity, Choice>& choices,
+                                  const std::set<RowIdentity>& met, const std::string& kind,
+                                  const auto& is_unusual, const auto& lacks) {
+    if (choices.empty() && layout_.asks.empty()) return;
     std::set<std::string_view> own;
-    for (const auto& [key, rule] : layout_.rows) {
-      if (key.portfolio == reading_.portfolio) own.insert(key.subject());
-    }
     std::set<std::string_view> changed;
-    for (const auto& [key, rule] : layout_.rows) {
-      const auto line = layout_.lines.find(key.wording);
-      if (rule != (line == layout_.lines.end() ? Rule() : line->second) && !met_rows_.contains(key) &&
-          (key.portfolio == reading_.portfolio || !own.contains(key.subject())))
+    for (const auto& [key, choice] : choices) {
+      if (key.portfolio == reading_.portfolio) own.insert(key.subject());
+      if (is_unusual(key, choice) && !met.contains(key) && !met.contains(key.with_any_amount()))
         changed.insert(key.subject());
     }
+    const auto is_asked = [&](const std::string& text) { return layout_.asks.contains(kind + text); };
     for (index_ = 0; index_ < reading_.rows.size(); ++index_) {
       const RowReading& use = reading_.rows[index_];
       const std::string& subject = use.own_key().subject();
-      if (!use.place.is_header && !use.has_own_rule && changed.contains(subject))
+      if (use.place.is_header || !lacks(use)) continue;
+      if (changed.contains(subject)) {
         tell(News::Kind::kChangedRow,
-             "a choice was made on " + in_quotes(subject) + ", whose row or portfolio has changed");
+             "a choice was made on " + in_quotes(subject) + ", whose row has changed");
+      } else if (use.holding && use.identity && !use.is_ruled && !own.contains(subject) &&
+                 (is_asked(subject) || is_asked(use.line_key) ||
+                  is_asked(reading_.holdings[*use.holding].name))) {
+        tell(News::Kind::kChangedRow, "the choice on " + in_quotes(subject) + " was made for another file");
+      }
     }
+  }
+
+  void look_for_choices_elsewhere() {
+    const auto is_unusual = [&](const RowIdentity& key, const Rule& rule) {
+      const auto line = layout_.lines.find(key.wording);
+      return rule != (line == layout_.lines.end() ? Rule() : line->second);
+    };
+    look_for_choices_elsewhere(layout_.rows, met_rows_, "", is_unusual,
+                               [](const RowReading& use) { return !use.has_own_rule; });
+    look_for_choices_elsewhere(
+        layout_.row_aliases, met_aliases_, std::string(kAliasOf), [](const auto&...) { return true; },
+        [](const RowReading& use) { return !use.has_own_rule && !use.is_aliased; });
+  }
+
+  void look_for_what_is_missing() {
     for (const std::string& line : layout_.required) {
       if (!met_lines_.contains(line))
         reading_.news.push_back(
@@ -547,8 +561,8 @@ class Reader {
   const Sheet& sheet_;
   const Layout& layout_;
   const Aliases& aliases_;
-  std::vector<csv::LinePattern> patterns_;
   Reading reading_;
+  std::vector<csv::LinePattern> patterns_;
   std::size_t index_ = 0;
   std::size_t end_of_holdings_ = 0;
   const Table* table_ = &kNoTable;
@@ -560,53 +574,56 @@ class Reader {
   std::map<const Column*, std::string_view> dates_;
   std::map<News::Kind, std::size_t> told_;
   std::set<std::string> met_lines_;
+  std::unordered_set<std::string> cash_wordings_;
   std::set<RowIdentity> met_rows_;
+  std::set<RowIdentity> met_aliases_;
   std::set<const Table*> filled_tables_;
   std::set<const Table*> unlike_holdings_;  ///< Skipped tables with a row that no other could take.
 };
 
 }  // namespace
 
-std::vector<RowIdentity> own_keys_of(const RowReading& use) {
-  const RowIdentity& key = use.own_key();
-  if (use.shares_wording) return {key, key.with_any_others()};
-  return {key, key.with_any_amount(), key.with_any_others(), key.with_any_amount().with_any_others()};
+const Rule* rule_of(const Layout& layout, const RowReading& use) {
+  if (const auto own = own_choice_in(layout.rows, use); own != layout.rows.end()) return &own->second;
+  const auto line = layout.lines.find(use.line_key);
+  return line == layout.lines.end() ? nullptr : &line->second;
 }
 
-std::map<RowIdentity, Rule>::const_iterator own_rule_of(const Layout& layout, const RowReading& use) {
-  const auto first = layout.rows.lower_bound({use.own_key().symbol});
-  if (first == layout.rows.end() || first->first.symbol != use.own_key().symbol) return layout.rows.end();
-  for (const RowIdentity& key : own_keys_of(use)) {
-    if (const auto found = layout.rows.find(key); found != layout.rows.end()) return found;
-  }
-  return layout.rows.end();
+bool is_line_of_cash(const Layout& layout, const RowReading& use) {
+  const Rule* rule = rule_of(layout, use);
+  return rule != nullptr && rule->is_cash();
 }
 
-Reading read_by_layout(const Sheet& sheet, const Layout& layout, const Aliases& aliases, Market& market) {
-  Reading reading = Reader(sheet, layout, aliases).read();
+Reading read_by_layout(const Sheet& sheet, const Layout& layout, const Aliases& aliases, Market& market,
+                       const std::string& portfolio) {
+  Reading reading = Reader(sheet, layout, aliases, portfolio).read();
   check_reading(sheet, layout, market, reading);
+  // A symbol that the feed lacks has no value, which says as much.
+  std::erase_if(reading.news, [&](const News& news) {
+    if (news.kind != News::Kind::kChangedRow || !reading.rows[news.row].holding) return false;
+    const Holding& holding = reading.holdings[*reading.rows[news.row].holding];
+    return holding.kind == Holding::Kind::kInstrument && market.knows(holding.key) &&
+           !market.lists(holding.key);
+  });
   return reading;
 }
 
 std::shared_ptr<const Reading> FileReader::read(const Layout& layout) {
   reading_.reset();
-  reading_ = std::make_shared<Reading>(read_by_layout(sheet_, layout, aliases_, market_));
+  reading_ = std::make_shared<Reading>(read_by_layout(sheet_, layout, aliases_, market_, portfolio_));
   layout_ = layout;
   return reading_;
 }
 
 std::shared_ptr<const Reading> FileReader::read_rows(const Layout& layout) {
   const auto rules = [](const Layout& one) {
-    return std::tie(one.tables, one.lines, one.rows, one.repeats, one.aliases);
+    return std::tie(one.tables, one.lines, one.rows, one.row_aliases, one.repeats, one.aliases, one.asks);
   };
   const auto mark = [](const Layout& one) {
     return std::tie(one.decimal_mark, one.separator, one.mark_is_firm);
   };
   const auto has_same_names = [&](const auto& alias) {
-    const std::string others = alias_names_key(alias.first);
-    return layout.names_of(alias.first) == layout_.names_of(alias.first) &&
-           layout.known.contains(others) == layout_.known.contains(others) &&
-           layout.names_of(others) == layout_.names_of(others);
+    return layout.names_of(alias.first) == layout_.names_of(alias.first);
   };
   const bool is_same = reading_ && rules(layout) == rules(layout_) &&
                        (reading_->shows_mark || mark(layout) == mark(layout_)) &&

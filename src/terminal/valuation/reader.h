@@ -16,7 +16,7 @@ struct RowReading {
   std::string line_key;                       ///< Its key in the layout's lines, whether or not it has one.
   std::optional<RowIdentity> identity;        ///< If it has a symbol and a quantity.
   RowIdentity line_identity;                  ///< If it has not.
-  bool shares_wording = false;                ///< Another row has its key in the lines.
+  std::int64_t others_alike = 0;              ///< Rows with its wording, below the same title.
   bool is_in_section = false;                 ///< Below a title that negates or skips holdings.
   Effect section_rule = Effect::kCountBelow;  ///< That title's.
   bool is_title = false;                      ///< It has no figure.
@@ -31,7 +31,7 @@ struct RowReading {
   std::optional<double> price;
   std::optional<double> value;
   double factor = 1;             ///< That choices of `times` give.
-  bool has_saved_alias = false;  ///< The layout has one for its symbol, perhaps from another file.
+  bool has_saved_alias = false;  ///< It is the layout's, and may have been given for an earlier file.
   bool is_exempt = false;        ///< Its owner has seen this very row, and chosen.
   bool is_aliased = false;       ///< So its name and its currency may differ from the feed's.
   bool is_borne_out = false;  ///< Its price or value is near the feed's, which speaks for its identity alone.
@@ -39,15 +39,27 @@ struct RowReading {
   double worth = 0;               ///< At the market's first prices.
 
   [[nodiscard]] const RowIdentity& own_key() const { return identity ? *identity : line_identity; }
+  /// For a choice on it and on all those alike, which holds as their amounts change but not their number.
+  [[nodiscard]] RowIdentity group_key() const {
+    RowIdentity key = own_key().with_any_amount();
+    key.earlier = others_alike;
+    return key;
+  }
 };
 
-/// The key among a layout's known for those names that its alias settles and its symbol does not list.
-inline std::string alias_names_key(const std::string& symbol) { return symbol + " <alias>"; }
+/// The choice that was made on this very row, or the end of `choices`.
+template <class Choice>
+auto own_choice_in(const std::map<RowIdentity, Choice>& choices, const RowReading& use) {
+  const auto first = choices.lower_bound({use.own_key().symbol});
+  if (first == choices.end() || first->first.symbol != use.own_key().symbol) return choices.end();
+  const auto exact = choices.find(use.own_key());
+  return exact != choices.end() ? exact : choices.find(use.group_key());
+}
 
-/// The keys under which a layout may have a choice on this row, the narrowest first.
-std::vector<RowIdentity> own_keys_of(const RowReading& use);
-/// The choice that was made on this very row, or the end of the layout's rows.
-std::map<RowIdentity, Rule>::const_iterator own_rule_of(const Layout& layout, const RowReading& use);
+/// The row's own rule, or else its wording's, or null.
+const Rule* rule_of(const Layout& layout, const RowReading& use);
+/// Also if one of its values leaves it out.
+bool is_line_of_cash(const Layout& layout, const RowReading& use);
 
 struct News {
   enum class Kind : std::uint8_t {
@@ -60,6 +72,7 @@ struct News {
     kRepeatedTable,
     kDecimalMark,
     kRate,
+    kSum,
     kFile
   };
   Kind kind = Kind::kLine;
@@ -73,7 +86,8 @@ struct Reading {
   std::vector<News> news;  ///< With none, the layout fits the file.
   /// How rows differ from the feed, as a layout keeps that among the known, and a sentence if one is due.
   std::map<std::string, std::string> mismatches;
-  std::string portfolio;  ///< The fingerprint of the file's symbols.
+  TextSets sums;          ///< By the wording of a total, the kinds of sum that it is.
+  std::string portfolio;  ///< Its id.
   std::map<std::size_t, double>
       per_dollar;  ///< By table, where nothing names the currency of its converted values.
   char decimal_mark = '.';
@@ -81,13 +95,14 @@ struct Reading {
 };
 
 /// `aliases` take precedence over the layout's.
-Reading read_by_layout(const Sheet& sheet, const Layout& layout, const Aliases& aliases, Market& market);
+Reading read_by_layout(const Sheet& sheet, const Layout& layout, const Aliases& aliases, Market& market,
+                       const std::string& portfolio = "");
 
 /// Reads one file by one layout after another. A large file is slow to read, so it keeps the last reading.
 class FileReader {
  public:
-  FileReader(const Sheet& sheet, const Aliases& aliases, Market& market)
-      : sheet_(sheet), aliases_(aliases), market_(market) {}
+  FileReader(const Sheet& sheet, const Aliases& aliases, Market& market, std::string portfolio)
+      : sheet_(sheet), aliases_(aliases), market_(market), portfolio_(std::move(portfolio)) {}
 
   std::shared_ptr<const Reading> read(const Layout& layout);
   /// The last reading, if the layout reads every row as that one's did. Its news may then be out of date.
@@ -96,11 +111,13 @@ class FileReader {
   [[nodiscard]] const Sheet& sheet() const { return sheet_; }
   [[nodiscard]] const Aliases& aliases() const { return aliases_; }
   [[nodiscard]] Market& market() const { return market_; }
+  [[nodiscard]] const std::string& portfolio() const { return portfolio_; }
 
  private:
   const Sheet& sheet_;
   const Aliases& aliases_;
   Market& market_;
+  std::string portfolio_;
   Layout layout_;
   std::shared_ptr<const Reading> reading_;
 };

@@ -21,6 +21,7 @@ constexpr std::size_t kMostNewsTold = 20;
 struct Start {
   Basis basis = Basis::kUnconfirmed;
   std::string name;
+  std::string fingerprint;  ///< Of the layout as it was saved.
   Layout layout;
   std::shared_ptr<const Reading> reading = std::make_shared<Reading>();
   std::vector<std::string> news;
@@ -41,44 +42,75 @@ bool concerns(const Layout& layout, const Sheet& sheet) {
         (rows == 0 && !quantity_in(row, table, '.') && !has_number(row)))
       return false;
     ++rows;
-    known += layout.known.contains(row.cell(table.find(Role::kSymbol))) ? 1 : 0;
+    const std::string symbol(row.cell(table.find(Role::kSymbol)));
+    known += layout.known.contains(symbol) || is_asked_symbol(layout, symbol) ? 1 : 0;
   }
-  return rows > 0 && (2 * known > rows || layout.known.empty());
+  return rows > 0 && (2 * known > rows || (layout.known.empty() && layout.asks.empty()));
 }
 
 std::string fingerprint_of(const Layout& layout) { return fingerprint(to_toml(layout)); }
 
-std::vector<const SavedLayout*> candidates_for(const HoldingsFile& file) {
-  std::vector<const SavedLayout*> candidates;
+/// The layouts for every portfolio that concern the file, or else those of the one with this id.
+SavedLayouts candidates_for(const HoldingsFile& file, const std::string& portfolio) {
+  SavedLayouts candidates;
   std::set<std::string> overruled;
   for (const SavedLayout& saved : file.layouts) {
-    if (!concerns(saved.layout, file.sheet)) continue;
-    candidates.push_back(&saved);
-    overruled.insert(saved.layout.overrules.begin(), saved.layout.overrules.end());
+    const bool is_wanted = saved.is_given ? portfolio.empty() : saved.layout.portfolio == portfolio;
+    if (!is_wanted || !concerns(saved.layout, file.sheet)) continue;
+    Layout& layout = candidates.emplace_back(saved).layout;
+    if (portfolio.empty() && !saved.is_given) layout = shared_part(std::move(layout));
+    overruled.insert(layout.overrules.begin(), layout.overrules.end());
   }
   const bool has_own = !std::ranges::all_of(candidates, &SavedLayout::is_shipped);
-  std::erase_if(candidates, [&](const SavedLayout* saved) {
-    return (has_own && saved->is_shipped) || overruled.contains(fingerprint_of(saved->layout));
+  std::erase_if(candidates, [&](const SavedLayout& saved) {
+    return (has_own && saved.is_shipped) || overruled.contains(fingerprint_of(saved.layout));
   });
   return candidates;
 }
 
-/// The saved layout with the least news. It is settled if it has none, and no other disagrees.
+/// A portfolio keeps the reading that it confirmed. It is asked once if the columns have since been given
+/// another meaning, since that may be a correction.
+void hold_against_shared(Start& own, const SavedLayouts& shared) {
+  for (const SavedLayout& saved : shared) {
+    const std::string found = saved.is_shipped ? "" : differences(own.layout, saved.layout);
+    if (!found.empty() && own.layout.overrules.insert(fingerprint(found)).second)
+      own.news.push_back(fmt::format("In the layout that other files use, {}.", found));
+  }
+}
+
+/// The portfolio's own layout, or else the shared one with the least news. It is settled if it has none, and
+/// no other disagrees.
 Start saved_start(const HoldingsFile& file, FileReader& reader) {
+  const SavedLayouts shared = candidates_for(file, "");
+  const SavedLayouts own = candidates_for(file, reader.portfolio());
+  const SavedLayouts& candidates = own.empty() ? shared : own;
+  TextSets asks;
+  for (const SavedLayout& saved : candidates) {
+    for (const auto& [subject, owners] : saved.layout.asks)
+      asks[subject].insert(owners.begin(), owners.end());
+  }
   std::vector<Start> starts;
-  for (const SavedLayout* saved : candidates_for(file))
-    starts.push_back({Basis::kLayout, saved->name, saved->layout, reader.read(saved->layout)});
+  for (const SavedLayout& saved : candidates) {
+    Start& start = starts.emplace_back(
+        Start{Basis::kLayout, own.empty() ? saved.name : layout_name(shared_part(saved.layout)),
+              fingerprint_of(saved.layout), saved.layout});
+    start.layout.portfolio.clear();
+    start.layout.asks = asks;
+    drop_outgrown_values(start.layout, file.sheet);
+    start.reading = reader.read(start.layout);
+  }
   if (starts.empty()) return {};
   std::ranges::stable_sort(starts, {}, [](const Start& start) { return start.reading->news.size(); });
   Start& best = starts.front();
   std::ranges::transform(best.reading->news, std::back_inserter(best.news), &News::text);
-  std::set<std::string> overruled = {fingerprint_of(best.layout)};
+  std::set<std::string> overruled = {best.fingerprint};
   for (const Start& rival : std::span(starts).subspan(1)) {
     if (rival.reading->holdings == best.reading->holdings) continue;
-    overruled.insert(fingerprint_of(rival.layout));
+    overruled.insert(rival.fingerprint);
     best.news.push_back(fmt::format("The layout {} reads this file otherwise.", in_quotes(rival.name)));
   }
   best.layout.overrules.merge(overruled);
+  if (!own.empty()) hold_against_shared(best, shared);
   if (!best.news.empty()) best.basis = Basis::kUnconfirmed;
   return std::move(best);
 }
@@ -96,7 +128,7 @@ Start start_for(const HoldingsFile& file, FileReader& reader) {
                                          std::ranges::any_of(saved.reading->news, is_change));
   if (!reading->news.empty() || is_disputed) return saved;
   // What is confirmed from here replaces the saved layout, so it must keep what that knew.
-  return {Basis::kStandard, "", has_saved ? std::move(saved.layout) : std::move(*standard),
+  return {Basis::kStandard, "", "", has_saved ? std::move(saved.layout) : std::move(*standard),
           std::move(reading)};
 }
 
@@ -141,6 +173,7 @@ Review review_of(const HoldingsFile& file, const Reading& reading, Proposal prop
                 .waiting = market.awaits_names(),
                 .layout = std::move(proposal.layout)};
   review.layout_text = to_toml(review.layout);
+  const std::vector<std::string> alias_ids = alias_ids_of(sheet, reading);
   const auto odd = [&](const RowReading& use) { return is_odd(use, reading, market); };
   std::size_t odd_left =
       std::min<std::size_t>(std::ranges::count_if(reading.rows, odd), kMostReviewRows * 9 / 10);
@@ -150,14 +183,14 @@ Review review_of(const HoldingsFile& file, const Reading& reading, Proposal prop
     std::size_t& left = odd(use) && odd_left > 0 ? odd_left : others_left;
     if (left == 0 || !(use.place.is_header || has_text(sheet.rows[index], sought))) continue;
     --left;
-    review.rows.push_back({shortened(sheet.rows[index]), use.place.table, use_of(use)});
+    review.rows.push_back({shortened(sheet.rows[index]), use.place.table, use_of(use), alias_ids[index]});
   }
   review.rows_left_out = sheet.rows.size() - review.rows.size();
   return review;
 }
 
 Portfolio portfolio_of(const Sheet& sheet, const Reading& reading) {
-  Portfolio portfolio{.holdings = reading.holdings};
+  Portfolio portfolio{.id = reading.portfolio, .holdings = reading.holdings};
   std::ranges::stable_sort(portfolio.holdings, {}, &Holding::line);
   for (std::size_t index = 0; index < sheet.rows.size(); ++index) {
     const RowReading& use = reading.rows[index];
@@ -176,19 +209,47 @@ bool is_amiss(const Reading& reading, const Proposal& proposal, const Market& ma
          std::ranges::any_of(reading.holdings, is_unknown);
 }
 
+/// Whether it is about a word that this layout does not list.
+bool is_new_word(const Question& value, const Layout& layout) {
+  const std::size_t table = value.table.value();
+  const std::size_t column = value.column.value();
+  if (value.assumed == Rule().text() && (value.text.starts_with('<') || any_number_in(value.text)))
+    return false;
+  return table >= layout.tables.size() || column >= layout.tables[table].columns.size() ||
+         !layout.tables[table].columns[column].values.contains(folded(value.text));
+}
+
+/// Whether it shows a guess that needs no answer, and that the proposal `first` may have lacked.
+bool is_silent_guess(const Question& question, const Proposal& first) {
+  if (!question.is_new || question.open || question.kind == Question::Kind::kAlias) return false;
+  if (question.kind == Question::Kind::kValue) return is_new_word(question, first.layout);
+  return !question.assumed.empty() && question.assumed != name_of(Role::kListed);
+}
+
 /// One code serves for whatever is answered, so that open questions and the code can be given in one step.
-std::string code_of(const Proposal& proposal, const Start& start, Choices choices, const Proposer& propose,
-                    FileReader& reader) {
+/// But it covers no guess that only the answers have led to.
+std::string code_of(const Proposal& proposal, const Start& start, const Choices& choices,
+                    const Proposer& propose, FileReader& reader) {
   if (choices.answers.empty()) return fingerprint_of(proposal.layout);
-  choices.answers.clear();
-  return fingerprint_of(propose(reader, start.layout, choices).layout);
+  Choices unanswered = choices;
+  unanswered.answers.clear();
+  const Proposal first = propose(reader, start.layout, unanswered);
+  std::set<std::pair<std::string_view, std::string_view>> shown;
+  for (const Question& question : first.questions) shown.emplace(question.id, question.assumed);
+  std::string text = to_toml(first.layout);
+  for (const Question& question : proposal.questions) {
+    if (is_silent_guess(question, first) && !choices.answers.contains(question.id) &&
+        !shown.contains({question.id, question.assumed}))
+      text += fmt::format("{}={}\n", question.id, question.assumed);
+  }
+  return fingerprint(text);
 }
 
 }  // namespace
 
 Portfolio settle(const HoldingsFile& file, const Proposer& propose, Market& market) {
   market.forget_questions();
-  FileReader reader(file.sheet, file.aliases, market);
+  FileReader reader(file.sheet, file.aliases, market, file.portfolio_id());
   Start start = start_for(file, reader);
   if (!market.wanted().empty() && !start.layout.tables.empty())
     return portfolio_of(file.sheet, *start.reading);
@@ -203,7 +264,7 @@ Portfolio settle(const HoldingsFile& file, const Proposer& propose, Market& mark
   if (file.is_strict && !proposal.unused.empty())
     throw InputError("the file raises no question " + in_quotes(proposal.unused.front()));
   const auto rules = [](const Layout& layout) {
-    return std::tie(layout.tables, layout.aliases, layout.rows, layout.signs);
+    return std::tie(layout.tables, layout.row_aliases, layout.rows, layout.signs);
   };
   const bool is_unchanged = preview->holdings == start.reading->holdings &&
                             (file.choices.answers.empty() || rules(proposal.layout) == rules(start.layout));
@@ -226,9 +287,29 @@ Portfolio settle(const HoldingsFile& file, const Proposer& propose, Market& mark
     std::ranges::move(proposal.assumed, std::back_inserter(portfolio.assumed));
     portfolio.code = code_of(proposal, start, file.choices, propose, reader);
   }
-  if (!is_settled || file.wants_review || is_amiss(*preview, proposal, market))
+  if (!is_settled || file.wants_review || is_amiss(*preview, proposal, market)) {
+    mark_own_choices(proposal.layout, start.layout, file.sheet, *preview);
+    if (!is_settled && !is_named(portfolio.id) && has_own_choices(proposal.layout, portfolio.id))
+      portfolio.assumed.emplace_back(
+          "The portfolio has no name, so its choices on rows hold for this file alone.");
     portfolio.review = review_of(file, *preview, std::move(proposal), market);
+  }
   return portfolio;
+}
+
+std::vector<std::string> alias_ids_of(const Sheet& sheet, const Reading& reading) {
+  std::unordered_map<std::string_view, std::size_t> rows;
+  for (const RowReading& use : reading.rows) ++rows[use.own_key().symbol];
+  std::vector<std::string> ids(reading.rows.size());
+  for (std::size_t index = 0; index < ids.size(); ++index) {
+    const RowReading& use = reading.rows[index];
+    if (use.identity && rows[use.identity->symbol] == 1) {
+      ids[index] = fmt::format("{}{}", kAliasOf, use.identity->symbol);
+    } else if (use.place.table && !use.place.is_header && !use.is_title) {
+      ids[index] = fmt::format("{}line {}", kAliasOf, sheet.rows[index].line);
+    }
+  }
+  return ids;
 }
 
 std::string obstacle_to_confirming(const Portfolio& portfolio, std::string_view code) {
@@ -236,8 +317,9 @@ std::string obstacle_to_confirming(const Portfolio& portfolio, std::string_view 
   const Review& review = portfolio.review.value();
   if (review.waiting) return "the feed's names have not aired yet, and the file's are checked against them";
   if (code != portfolio.code)
-    return "the code is of another reading than this one: the file has changed, or its layout was confirmed "
-           "elsewhere";
+    return "the code is of another reading than this one: the file has changed, a choice has led to another "
+           "guess, "
+           "or its layout was confirmed elsewhere";
   if (const auto open = std::ranges::find_if(review.questions, &Question::blocks);
       open != review.questions.end())
     return in_quotes(open->id) + " is still open";
@@ -246,6 +328,7 @@ std::string obstacle_to_confirming(const Portfolio& portfolio, std::string_view 
 
 Layout layout_to_confirm(const Portfolio& portfolio) {
   Layout layout = portfolio.review.value().layout;
+  layout.portfolio = portfolio.id;
   const auto is_open = [](const auto& entry) { return entry.second.open; };
   std::erase_if(layout.lines, is_open);
   std::erase_if(layout.rows, is_open);

@@ -5,7 +5,7 @@
 #include <functional>
 
 #include "terminal/valuation/layout_store.h"
-#include "terminal/valuation/reader.h"
+#include "terminal/valuation/own_choices.h"
 
 namespace kestrel::valuation {
 
@@ -35,21 +35,28 @@ using Proposer = std::function<Proposal(FileReader&, const Layout& base, const C
 
 struct HoldingsFile {
   Sheet sheet;
+  std::string portfolio;  ///< Its owner's name for it, under which its choices hold for its later files.
   Aliases aliases;
   Choices choices;
   SavedLayouts layouts;
   bool wants_review = false;  ///< Even if nothing is amiss.
   bool is_strict = false;     ///< A choice that answers no question is an error.
   std::string sought;         ///< If given, the review has only the rows with this text or this line number.
+
+  [[nodiscard]] std::string portfolio_id() const { return valuation::portfolio_id(portfolio, sheet); }
 };
 
 /// While the market has keys that are wanted, the result is good only for the keys that it holds.
 Portfolio settle(const HoldingsFile& file, const Proposer& propose, Market& market);
 
+/// For each row that can have an alias, the id of that question. It names the line unless the symbol has no
+/// other.
+std::vector<std::string> alias_ids_of(const Sheet& sheet, const Reading& reading);
+
 /// Why this code cannot confirm the portfolio's layout. Empty if it can.
 std::string obstacle_to_confirming(const Portfolio& portfolio, std::string_view code);
 
-/// As it will be read back, and without any guess that no question showed.
+/// The portfolio's own, as it will be read back, and without any guess that no question showed.
 Layout layout_to_confirm(const Portfolio& portfolio);
 
 }  // namespace kestrel::valuation

@@ -64,7 +64,7 @@ TEST(Layouts, AreReadBackAsTheyWereWritten) {
 
 TEST(Layouts, ThatAreMisspeltUnfinishedOrNewerAreRefused) {
   for (const char* text :
-       {"", "format = 2", "format = 1\nrepeat = true", "format = 1\nrepeats = \"?\"",
+       {"", "format = 3", "format = 1\nrepeat = true", "format = 1\nrepeats = \"?\"",
         "format = 1\ntables = 3", "format = 1\n[lines]\na = \"?\"", "format = 1\n[lines]\na = \"\"",
         "format = 1\n[lines]\na = \"skip\"\nA = \"total\"",
         "format = 1\n[[tables]]\ncolumns = [{ is = \"qty\" }]", "format = 1\ndecimal_mark = \"x\"", "["})

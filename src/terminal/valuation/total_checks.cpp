@@ -1,5 +1,7 @@
 #include "terminal/valuation/total_checks.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 
@@ -10,6 +12,9 @@ namespace {
 
 constexpr std::size_t kMostFailedTotals = 100;
 constexpr std::size_t kMostRatedRows = 2000;
+
+/// The ways to add rows up. A total's kind of sum is one of these, perhaps negated or of only some rows.
+constexpr auto kWays = std::to_array<std::string_view>({"net", "net without cash", "gross"});
 
 bool is_usual_rate(double rate, const std::string& from, const std::string& to) {
   return is_currency(from) && is_currency(to) ? is_within(rate / rough_rate(from, to), kMostApartAlone)
@@ -24,6 +29,7 @@ class TotalChecker {
   void run() {
     std::size_t failed = 0;
     for (std::size_t index = 0; index < reading_.rows.size() && failed < kMostFailedTotals; ++index) {
+      kinds_.clear();
       if (reading_.rows[index].effect != Effect::kTotal || restates_total(index) || sums_up_totals(index) ||
           total_holds(index))
         continue;
@@ -39,32 +45,44 @@ class TotalChecker {
   }
 
  private:
-  /// Whether the figures of some run of rows that ends before `end`, or of all the rows, come to `total`.
-  [[nodiscard]] bool adds_up(double total, std::size_t end, const auto& figure_of, bool is_rough) const {
+  /// Whether a sum that starts at this row would leave out the holding just above it.
+  [[nodiscard]] bool starts_within_section(std::size_t index) const {
+    const RowReading* above = index > 0 ? &reading_.rows[index - 1] : nullptr;
+    return above != nullptr && above->holding && above->identity && above->effect != Effect::kTotal;
+  }
+
+  /// Notes each kind of sum by which a run of rows that ends before `end`, or all the rows, come to `total`.
+  void add_up(double total, std::size_t end, const auto& figure_of, bool is_rough) {
     for (const std::size_t last : {end, reading_.rows.size()}) {
-      std::array<double, 3> sums{};  // The net, the gross, and the net without cash.
+      std::array<double, kWays.size()> sums{};
       double rows = 0;
-      const auto fits = [&](double sum) {
-        const double slack =
-            (sum == std::round(sum) && std::abs(sum) > 1000 ? 0.5 : 0.005) * rows + 1e-6 * std::abs(sum);
-        return std::abs(std::abs(sum) - std::abs(total)) <= slack || (is_rough && may_be_move(total / sum));
+      const auto note_fits = [&](bool is_partial) {
+        for (std::size_t way = 0; way < sums.size(); ++way) {
+          const double sum = sums.at(way);
+          const double slack =
+              (sum == std::round(sum) && std::abs(sum) > 1000 ? 0.5 : 0.005) * rows + 1e-6 * std::abs(sum);
+          const bool fits = std::abs(sum - total) <= slack || (is_rough && may_be_move(total / sum));
+          if (fits || std::abs(sum + total) <= slack)
+            kinds_.emplace(static_cast<std::size_t>(is_partial) + static_cast<std::size_t>(!fits), way,
+                           fmt::format("{}{}{}", fits ? "" : "negated ", kWays.at(way),
+                                       is_partial ? " of the last rows" : ""));
+        }
       };
       for (std::size_t index = last; index-- > 0;) {
         const RowReading& use = reading_.rows[index];
         if (use.effect == Effect::kTotal || (!use.holding && !use.identity)) continue;
         const double figure = use.effect == Effect::kMinus ? -std::abs(figure_of(use)) : figure_of(use);
-        sums = {sums[0] + figure, sums[1] + std::abs(figure),
-                sums[2] + (use.effect == Effect::kCash ? 0 : figure)};
+        sums = {sums[0] + figure, sums[1] + (use.effect == Effect::kCash ? 0 : figure),
+                sums[2] + std::abs(figure)};
         ++rows;
-        if (last == end && std::ranges::any_of(sums, fits)) return true;
+        if (last == end) note_fits(starts_within_section(index));
       }
-      if (std::ranges::any_of(sums, fits)) return true;
+      note_fits(false);
     }
-    return false;
   }
 
-  /// Whether the values come to the total at the rates that one of the listed columns gives.
-  [[nodiscard]] bool adds_up_at_rates(double total, std::size_t index) const {
+  /// The same for the values at the rates that one of the listed columns gives.
+  void add_up_at_rates(double total, std::size_t index) {
     const std::optional<std::size_t> table = reading_.rows[index].place.table;
     for (std::size_t column = 0; table && column < layout_.tables[*table].columns.size(); ++column) {
       if (layout_.tables[*table].columns[column].role != Role::kListed) continue;
@@ -75,14 +93,14 @@ class TotalChecker {
           return use.value.value_or(use.worth) *
                  (rate && rate->amount.positive() ? std::pow(rate->amount.approximate(), power) : 1);
         };
-        if (adds_up(total, index, converted, false)) return true;
+        add_up(total, index, converted, false);
       }
     }
-    return false;
   }
 
-  [[nodiscard]] bool total_holds(std::size_t index) const {
+  bool total_holds(std::size_t index) {
     const RowReading& total = reading_.rows[index];
+    if (!total.value && !total.quantity) return true;
     const auto value_of = [](const RowReading& use) { return use.value.value_or(use.worth); };
     const auto quantity_of = [](const RowReading& use) {
       return use.quantity.value_or(Amount()).approximate();
@@ -94,17 +112,38 @@ class TotalChecker {
     const auto value_in_currency = [&](const RowReading& use) {
       return currency_of(&use - reading_.rows.data()) == currency ? held_value_of(use) : 0;
     };
-    if (needs_rates_ && !currency.empty() && adds_up(figure, index, value_in_currency, false)) return true;
+    if (needs_rates_ && !currency.empty()) add_up(figure, index, value_in_currency, false);
     const bool is_rough =
         std::ranges::none_of(reading_.rows, [](const RowReading& use) { return use.identity && use.value; });
-    if (figure == 0 || adds_up(figure, index, held_value_of, is_rough) ||
-        adds_up(figure, index, value_of, false) ||
-        (needs_rates_ && sheet_.rows.size() <= kMostRatedRows && adds_up_at_rates(figure, index)))
-      return true;
-    return (!total.value || sheet_.rows[index].cells.size() <= 2) &&
-           (adds_up(figure, index, quantity_of, false) ||
-            adds_up(
-                figure, index, [](const RowReading&) { return 1.0; }, false));
+    add_up(figure, index, held_value_of, is_rough);
+    add_up(figure, index, value_of, false);
+    if (kinds_.empty() && needs_rates_ && sheet_.rows.size() <= kMostRatedRows)
+      add_up_at_rates(figure, index);
+    if (!total.value || sheet_.rows[index].cells.size() <= 2) {
+      add_up(figure, index, quantity_of, false);
+      add_up(
+          figure, index, [](const RowReading&) { return 1.0; }, false);
+    }
+    if (!kinds_.empty()) hold_to_confirmed_kind(index);
+    return !kinds_.empty();
+  }
+
+  /// A lost minus or a lost row may leave a total that is another kind of sum. Where none was confirmed, it
+  /// must be the net of whole sections.
+  void hold_to_confirmed_kind(std::size_t index) {
+    const std::string& wording = reading_.rows[index].line_key;
+    const auto confirmed = layout_.sums.find(wording);
+    const auto expected = std::ranges::find_if(kinds_, [&](const auto& kind) {
+      const auto& [oddities, way, name] = kind;
+      return confirmed == layout_.sums.end() ? oddities == 0 && name != kWays.back()
+                                             : confirmed->second.contains(name);
+    });
+    const std::string& name = std::get<std::string>(expected == kinds_.end() ? *kinds_.begin() : *expected);
+    reading_.sums[wording].insert(name);
+    if (expected == kinds_.end())
+      reading_.news.push_back(
+          {News::Kind::kSum, index,
+           fmt::format("Line {}: this total fits only as the {}.", sheet_.rows[index].line, name)});
   }
 
   [[nodiscard]] std::string currency_of(std::size_t index) const {
@@ -163,6 +202,8 @@ class TotalChecker {
   const Layout& layout_;
   bool needs_rates_;
   Reading& reading_;
+  /// That fit the total in hand, the plainest first: how many oddities each has, its way and its name.
+  std::set<std::tuple<std::size_t, std::size_t, std::string>> kinds_;
 };
 
 }  // namespace

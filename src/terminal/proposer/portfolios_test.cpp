@@ -1,0 +1,215 @@
+// An answer about one portfolio holds for its later files, and gives no other its total.
+#include <gmock/gmock.h>
+
+#include "terminal/proposer/test_desk.h"
+
+namespace kestrel::valuation {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+/// A layout as 0.6.0 saved it, with a column of sides and then `rest`.
+SavedLayout earlier_layout(const std::string& shorts, const std::string& rest) {
+  const Layout layout =
+      parse_layout(fmt::format("format = 1\n[[tables]]\ncolumns = [{{header = 'Instr', is = 'symbol'}}, "
+                               "{{header = 'Pos', is = 'quantity'}}, "
+                               "{{header = 'Dir', values = {{long = 'count', short = '{}'}}}}]\n{}",
+                               shorts, rest));
+  return {layout_name(layout), layout};
+}
+
+TEST(Portfolios, AChoiceOnShortCashReachesNoShortShares) {
+  for (const char* later_name : {"book", "another", ""}) {
+    for (const auto& [choice, total] :
+         {std::pair("owed USD", "3000 USD"), {"skip", "4000 USD"}, {"count", "5000 USD"}}) {
+      Desk desk = named_desk();
+      Answers answers = {{"Dir:Short", choice}, {"line 3", "cash USD"}};
+      if (answers["Dir:Short"] == "skip") answers.erase("line 3");
+      ASSERT_EQ(desk.confirm("Instr,Pos,Dir / MSFT,10,Long / CASH,1000,Short", answers), total);
+      desk.file.portfolio = later_name;
+      const std::string shares = "Instr,Pos,Dir / AAPL,100,Long / MSFT,10,Short";
+      EXPECT_EQ(desk.confirm(shares), "'Dir:Short' is still open") << choice << " " << later_name;
+      EXPECT_EQ(desk.confirm(shares, {{"Dir:Short", "minus"}}), "16000 USD");
+    }
+  }
+}
+
+TEST(Portfolios, AWordOfSidesIsOfferedNoCashAndItsSignHoldsForAll) {
+  Desk desk;
+  const std::string text = "Instr,Pos,Dir / AAPL,100,Long / MSFT,10,Short";
+  desk.value(text);
+  const std::vector<Question> questions = desk.questions();
+  EXPECT_THAT(std::ranges::find(questions, "Dir:Short", &Question::id)->choices,
+              ElementsAre("count", "minus", "skip"));
+  ASSERT_EQ(desk.confirm(text, {{"Dir:Short", "minus"}}), "16000 USD");
+  EXPECT_EQ(desk.value("Instr,Pos,Dir / KO,1,Short"), "-60 USD");
+}
+
+TEST(Portfolios, RowsThatOneLeavesOutAreAQuestionForEveryOther) {
+  Desk desk;
+  const std::string start = "Instr,Pos,Dir / AAPL,1,Long / MSFT,";
+  ASSERT_EQ(desk.confirm(start + "1,Short", {{"Dir:Short", "minus"}}), "-200 USD");
+  desk.file.portfolio = "longs";
+  ASSERT_EQ(desk.confirm(start + "2,Short", {{"Dir:Short", "skip"}}), "200 USD");
+  EXPECT_EQ(desk.value(start + "3,Short / KO,1,Short"), "200 USD");
+  desk.file.portfolio = "";
+  EXPECT_EQ(desk.confirm(start + "3,Short"), "'Dir:Short' is still open");
+  EXPECT_EQ(desk.confirm(start + "3,Short", {{"Dir:Short", "count"}}), "1400 USD");
+  EXPECT_EQ(desk.confirm(start + "4,Short"), "'Dir:Short' is still open");
+}
+
+TEST(Portfolios, CashOfOneSettlesNoneOfAnother) {
+  Desk desk;
+  const std::string dollars = "Instr,Pos / AAPL,100 / CASH,5000";
+  ASSERT_EQ(desk.confirm(dollars, {{"line 3", "cash USD"}}), "25000 USD");
+  const std::string mixed = "Instr,Pos / MSFT,10 / CASH,7000 / CASH,300";
+  desk.value(mixed);
+  EXPECT_THAT(desk.open(), ElementsAre("line 3", "line 4"));
+  EXPECT_EQ(desk.confirm(mixed, {{"line 3", "cash USD"}, {"line 4", "cash EUR"}}), "11000 USD; 300 EUR");
+  EXPECT_EQ(desk.value(dollars), "25000 USD");
+  EXPECT_EQ(desk.confirm("Instr,Pos / AAPL,100 / CASH,300"), "'line 3' is still open");
+}
+
+TEST(Portfolios, EachNameKeepsItsChoicesThroughTrades) {
+  Desk desk;
+  const auto as = [&](const char* name) -> Desk& {
+    desk.file.portfolio = name;
+    return desk;
+  };
+  const std::string today = "Symbol,Qty / AAA,30 / BBB,5 / CASH,7";
+  const std::string tomorrow = "Symbol,Qty / CASH,9 / KO,1 / BBB,6";
+  ASSERT_EQ(as("Hedge").confirm(today, {{"line 3", "minus"}, {"line 4", "cash USD"}}), "207 USD");
+  ASSERT_EQ(as("../Pensión").confirm(today, {{"line 3", "count"}, {"line 4", "cash EUR"}}), "400 USD; 7 EUR");
+  EXPECT_EQ(as("Hedge").value(tomorrow), "-51 USD");
+  EXPECT_EQ(as("../Pensión").value(tomorrow), "180 USD; 9 EUR");
+  for (const char* name : {"Hegde", ""}) {
+    as(name).value(today);
+    EXPECT_THAT(desk.open(), ElementsAre("line 3", "line 4")) << name;
+  }
+}
+
+TEST(Portfolios, ALotWithAChoiceOfItsOwnAsksOnceItChanges) {
+  Desk desk = named_desk();
+  ASSERT_EQ(desk.confirm("Symbol,Qty / BBB,7 / BBB,5",
+                         {{"line 2", "count"}, {"line 3", "minus"}, {"repeats", "add"}}),
+            "40 USD");
+  EXPECT_EQ(desk.confirm("Symbol,Qty / BBB,7 / BBB,6"), "'line 3' is still open");
+}
+
+TEST(Portfolios, ACheckIsOverruledOnlyForTheQuantityThatWasShown) {
+  Desk desk = named_desk();
+  ASSERT_EQ(desk.confirm("Symbol,Qty,Value / AAA,10,100 / BBB,5,900", {{"line 3", "count"}}), "200 USD");
+  EXPECT_EQ(desk.value("Symbol,Qty,Value / AAA,10,100 / BBB,6,900"), "partial 100 USD");
+}
+
+TEST(Portfolios, AnAliasBelongsToItsRow) {
+  for (const char* text : {"Instr,Name,Pos / SAN,Sanofi,100 / SAN,Banco Santander,1000 / SAP,SAP SE,10",
+                           "Instr,Pos / SAN,100 / SAN,1000 / SAP,10"}) {
+    Desk desk;
+    desk.value(text, {{"alias line 2", "EEE"}});
+    EXPECT_EQ(desk.last.unvalued, 1U);
+    EXPECT_EQ(desk.last.portfolio->review.value().rows.at(2).alias_id, "alias line 3");
+    EXPECT_EQ(desk.confirm(text, {{"alias line 2", "EEE"}, {"alias line 3", "TEF"}}), "6500 EUR");
+  }
+}
+
+TEST(Portfolios, AnAliasPassesToNoOther) {
+  Desk desk;
+  const std::string first = "Instr,Pos / SAP,10 / SAN,100";
+  ASSERT_EQ(desk.confirm(first, {{"alias SAN", "EEE"}}), "2500 EUR");
+  const std::string second = "Instr,Pos / ALV,10 / SAN,1000";
+  EXPECT_EQ(desk.value(second), "partial 3000 EUR");
+  EXPECT_EQ(desk.confirm(second, {{"alias SAN", "TEF"}}), "7000 EUR");
+  EXPECT_EQ(desk.value(first), "2500 EUR");
+}
+
+TEST(Portfolios, NorIsItsSymbolThenTakenUnaskedForTheFeeds) {
+  Desk desk;
+  ASSERT_EQ(desk.confirm("Symbol,Qty / T,10", {{"alias T", "EEE"}}), "50 EUR");
+  EXPECT_EQ(desk.confirm("Symbol,Qty / T,11"), "'line 2' is still open");
+  EXPECT_EQ(desk.confirm("Symbol,Qty / T,11", {{"alias T", "EEE"}}), "55 EUR");
+}
+
+TEST(Portfolios, AChoiceThatIsTakenBackLeavesNoQuestionForOthers) {
+  Desk desk;
+  ASSERT_EQ(desk.confirm("Symbol,Qty / BBB,5", {{"line 2", "minus"}}), "-100 USD");
+  ASSERT_EQ(desk.confirm("Symbol,Qty / BBB,5", {{"line 2", "count"}}), "100 USD");
+  EXPECT_EQ(desk.value("Symbol,Qty / BBB,6"), "120 USD");
+}
+
+TEST(Portfolios, OneIsAskedOnceIfAnotherGivesAWordAnotherSign) {
+  Desk desk = named_desk();
+  const std::string text = "Symbol,Qty,Side / AAA,30,L / BBB,5,S";
+  ASSERT_EQ(desk.confirm(text, {{"Side:L", "count"}, {"Side:S", "count"}}), "400 USD");
+  desk.file.portfolio = "another";
+  ASSERT_EQ(desk.confirm(text, {{"Side:S", "minus"}}), "200 USD");
+  desk.file.portfolio = "book";
+  EXPECT_EQ(desk.value(text), "unconfirmed 400 USD");
+  EXPECT_THAT(desk.last.portfolio->assumed, Contains(HasSubstr("'Side:s' is minus")));
+  EXPECT_EQ(desk.confirm(text), "400 USD");
+}
+
+TEST(Portfolios, AMinusOnCashPricesNoShare) {
+  Desk desk;
+  const std::string text = "Instr,Pos / AAPL,100 / Cash,1000";
+  EXPECT_EQ(desk.value(text, {{"line 3", "minus"}}), "unconfirmed 19000 USD");
+  for (const char* choice : {"minus", "times 100"})
+    EXPECT_EQ(desk.confirm(text, {{"line 3", choice}}), "'line 3' is still open") << choice;
+  EXPECT_EQ(desk.confirm(text, {{"line 3", "minus"}, {"alias Cash", "KO"}}), "-40000 USD");
+}
+
+TEST(Portfolios, AnAliasToCashNeedsACurrency) {
+  Desk desk{.file = {.aliases = {{"Money", "cash:euros"}}}};
+  EXPECT_EQ(desk.value("AAA,10 / Money,50"), "partial 100 USD");
+  EXPECT_THAT(desk.last.positions.back().problem, HasSubstr("three letters"));
+}
+
+TEST(EarlierLayouts, KeepTheirColumnsAndSigns) {
+  Desk desk{.file = {.layouts = {earlier_layout("minus", "[aliases]\nT = 'EEE'")}}};
+  EXPECT_EQ(desk.value("Instr,Pos,Dir / AAPL,100,Long / MSFT,10,Short"), "16000 USD");
+}
+
+TEST(EarlierLayouts, AskAgainAboutEveryOtherChoice) {
+  const std::string text = "Instr,Pos,Dir / T,10,Long / MSFT,10,Short";
+  for (const auto& [shorts, rest, open] :
+       {std::tuple("owed USD", "", "Dir:Short"),
+        {"skip", "", "Dir:Short"},
+        {"minus", "[aliases]\nT = 'EEE'", "line 2"},
+        {"minus", "[lines]\n't, long, <number>' = 'cash USD'", "line 2"}}) {
+    Desk desk{.file = {.layouts = {earlier_layout(shorts, rest)}}};
+    EXPECT_EQ(desk.value(text), "unconfirmed -3800 USD") << shorts << rest;
+    EXPECT_THAT(desk.open(), ElementsAre(open));
+    EXPECT_EQ(desk.confirm(text, {{"Dir:Short", "minus"}, {"line 2", "count"}}), "-3800 USD");
+  }
+}
+
+TEST(EarlierLayouts, HoldWholeIfTheyAreGivenForTheFile) {
+  Desk desk{.file = {.layouts = {earlier_layout("skip", "[aliases]\nT = 'EEE'")}}};
+  desk.file.layouts[0].is_given = true;
+  EXPECT_EQ(desk.value("Instr,Pos,Dir / T,10,Long / MSFT,10,Short"), "50 EUR");
+}
+
+TEST(Codes, AColumnThatIsFreedPassesItsRoleToNoOther) {
+  Desk desk;
+  EXPECT_EQ(desk.confirm(
+                "Symbol,Quantity,Last,Days to Last Trading Day / AAA,100,C10.00,252.0 / BBB,50,20.00,161.0 / "
+                "T,25,20.00,42.0 / CCC,10,100.00,7.0",
+                {{"Last", "free"}}),
+            "3500 USD");
+}
+
+TEST(Codes, CoverNoGuessThatOnlyAChoiceHasLedTo) {
+  Desk desk;
+  const std::string text = "Symbol,Qty / AAA,10 / Symbol,Contracts,Strike / BBB,5,25 / Cash USD,7,1";
+  desk.value(text);
+  const std::string code = desk.last.portfolio->code;
+  desk.value(text, {{"column 1 of table 2", "symbol"}, {"Contracts", "quantity"}});
+  ASSERT_THAT(desk.open(), ElementsAre());
+  EXPECT_THAT(obstacle_to_confirming(*desk.last.portfolio, code), HasSubstr("another guess"));
+  EXPECT_EQ(obstacle_to_confirming(*desk.last.portfolio, desk.last.portfolio->code), "");
+}
+
+}  // namespace
+}  // namespace kestrel::valuation
