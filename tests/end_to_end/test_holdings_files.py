@@ -9,6 +9,7 @@ import time
 
 import pytest
 from harness import DEADLINE_S, SCHEMA, kestrel
+from kestrel import Terminal
 from rig import programs
 from terminal_daemon import Daemon, next_update
 
@@ -130,6 +131,17 @@ def test_what_is_confirmed_over_http_serves_streams_and_the_command(make_feed, t
         assert update["reading"] == "layout" and update["totals"][0]["value"] == "82.00"
         assert daemon.call("/v1/value?portfolio=B", text)[1]["partial"]
     assert valuer(feed, tmp_path)(text, "--portfolio", "A").stdout.startswith("Total 41.00 USD")
+
+
+def test_the_python_package_values_under_a_portfolios_name(make_feed, tmp_path):
+    feed = make_feed()
+    value, options = valuer(feed, tmp_path), ["--portfolio", "Hedge", "--set", "line 2=minus"]
+    code = json.loads(value("Symbol,Qty\nK0010,2\n", *options, "--json").stdout)["confirm"]
+    assert value("Symbol,Qty\nK0010,2\n", *options, "--confirm", code).returncode == 0
+    with Terminal(feed.terminal_config, state_folder=tmp_path / "own") as terminal:
+        named = terminal.portfolio("Symbol,Qty\nK0010,4\n", portfolio="Hedge").value()
+        assert not named.partial and named.totals == {"USD": -41}
+        assert terminal.portfolio("Symbol,Qty\nK0010,4\n").value().partial
 
 
 def test_a_files_names_are_held_against_the_feeds_even_if_those_are_not_shown(make_feed, tmp_path):

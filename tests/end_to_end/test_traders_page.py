@@ -346,9 +346,10 @@ def test_a_long_valuation_does_not_hide_a_terminal_that_hangs(page):
           send() {}
           close() {}
         };
-        Promise.all([import("/stream.js"), import("/copies.js")]).then(async ([{ Stream }, { copyOf }]) => {
+        Promise.all([import("/stream.js"), import("/copies.js")]).then(async ([stream, { copyOf }]) => {
           const holdings = await copyOf(new File(["A,1"], "a.csv"));
-          new Stream({ holdings, options: {} }, ({ state }) => states.push(state) > 1 && done(states));
+          const call = () => stream.valuationCall({ holdings, options: {} });
+          new stream.Stream(call, ({ state }) => states.push(state) > 1 && done(states));
         });
     """
     )
