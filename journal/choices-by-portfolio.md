@@ -1,0 +1,65 @@
+# A choice belongs to its portfolio
+
+## The problem
+
+For the third release running, an answer about one holdings file gave another a wrong, complete total. A model tester found four ways in 0.6.0.
+
+| The answer | Another file then got | It should have got |
+|---|---|---|
+| `Short` on a row of cash is "owed USD" | 15,990, with its short shares as cash | 13,000 |
+| `CASH` is dollars | 10,300 USD, with 300 euros as dollars | A question |
+| `SAN` is `SAN.PA` | 101,000, with Santander priced as Sanofi | 4,500 |
+| A column of prices is free | A column of days as its prices, under the old code | No prices |
+
+A confirmation saved one layout for a header, and the proposer judged which answers "would mean the same in anybody's portfolio".
+It did so from words and from the shares' currency. Each release had added conditions to that judgement, and each left a way through.
+
+## The options
+
+1. **More conditions.** This is what had failed three times.
+2. **Keep only a portfolio's choices, and lay them over the shared layout.** A later change to the shared columns would then
+   change a confirmed portfolio's total without a word. It also needs a merge at every read.
+3. **Save the whole layout for the portfolio, and share a part of it.** We chose this. A file is read by one layout, as before, so
+   confirming one portfolio cannot change another's reading. What is shared follows from the kind of each choice, and from no word.
+
+Only the third was built.
+
+## How a portfolio is known
+
+By the name that its owner gives, or else by a hash of its rows. 0.6.0 used symbols and quantities, less those that looked like cash.
+That needed the word "cash", made two owners of the same shares one, and could be computed only after a layout had been
+chosen. The hash is known at once, so a call loads only its own portfolio's files. The cost is that a file with no name
+asks again when only its prices have changed.
+
+To forget is not enough. `BBB,5` that was chosen as a short is a standard file, so after a trade it would count as long, and be complete.
+The shared layout therefore lists, under `asks`, what any portfolio has chosen about. That raises a question and never answers one.
+We first meant to find these in the other portfolios' files, but those are bounded in number, and dropping one would have dropped its questions.
+
+## What each change gains
+
+These are the tests that fail when that change alone is taken out. `tests/planted_bugs/totals.toml` has each.
+
+| Change | Test |
+|---|---|
+| A word shares only its sign | `Portfolios.RowsThatOneLeavesOutAreAQuestionForEveryOther` |
+| A choice on a word of cash holds only on the rows that were shown | `Portfolios.AChoiceOnShortCashReachesNoShortShares` |
+| `asks` | `Confirming.AChoiceOnOneRowPassesToNoOther` |
+| A layout of format 1 is nobody's | `EarlierLayouts.AskAgainAboutEveryOtherChoice` |
+| A code covers no guess that an answer led to | `Codes.CoverNoGuessThatOnlyAChoiceHasLedTo` |
+| A total is the kind of sum that was confirmed | `Minus.OfATotalAloneIsAskedAbout` |
+
+Of the tests' 688 ordinary files, 683 give the right number at first try, and 50 are complete. Under the layouts of all of them, two misleading files
+pass where three did. With a name, the next day's file of every trial needs no step. With none, 21 of them asked again.
+
+The guesses about a cash line's currency, a year in a label, the word "cash" in a symbol, and the names that an alias may take are gone.
+
+## What failed
+
+- We first gave rows of one wording only choices for their exact amounts. Two trials then asked every day: one has a line of cash
+  below each account's title, and one has two lots under one alias. A row's key now has its title, and rows alike keep a choice that they share until their number changes.
+- With one list of asks for choices and aliases, a firm's file of aliases silenced the question about a short. They are listed apart.
+- An answer on a column used to steer the guesses about the others. Without that, a table that was guessed to hold nothing needs two answers, where it needed one.
+
+## What is left
+
+A named portfolio that sells a short and later buys that symbol, in a file that marks neither, keeps the minus. Its bytes are those of a short that was reopened.
