@@ -1,16 +1,21 @@
 """What a command makes of its daemon's lines."""
 
 import contextlib
+import fcntl
 import json
 import os
 import signal
 import socket
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
+import kestrel as kestrel_package
 from harness import DEADLINE_S, KESTREL, kestrel, wait_until
+from rig import programs
+from server_rig import answered
 from terminal_daemon import Daemon
 
 
@@ -51,8 +56,8 @@ def large_feed(make_module_feed):
 
 
 @contextlib.contextmanager
-def running(feed, state, *words):
-    command = [KESTREL, *words, "--json", "--config", feed.terminal_config, "--state", state]
+def running(feed, state, *words, wrapper=()):
+    command = [*wrapper, KESTREL, *words, "--json", "--config", feed.terminal_config, "--state", state]
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
         try:
             yield process
@@ -87,6 +92,79 @@ def test_a_suspended_command_prints_no_answer_that_grew_old_meanwhile(make_feed,
             assert command.returncode == 0 and int(answer["time_ns"]) / 1e9 > resumed - 2
         for command in pinned:
             assert (command.communicate(timeout=DEADLINE_S)[0], command.returncode) == ("", 1)
+
+
+def with_boot_clock(offset_s):
+    return "unshare", "--time", f"--boottime={offset_s}"
+
+
+def test_a_command_judges_ages_by_its_own_clock_though_the_daemons_is_another(feed, tmp_path):
+    (tmp_path / "held.csv").write_text("K0001,1\n")
+    with Daemon(feed, tmp_path) as daemon, contextlib.ExitStack() as stack:
+        watches = []
+        for call in ["read", "K0001"], ["value", tmp_path / "held.csv"], ["read", "--where", "volume=100"]:
+            for offset_s in -30, 30:
+                clock = with_boot_clock(offset_s)
+                with running(feed, tmp_path, *call, "--timeout", "60", wrapper=clock) as command:
+                    assert json.loads(command.communicate(timeout=DEADLINE_S)[0])["state"] == "live"
+                # A pipe would keep only the last line.
+                file = tmp_path / f"watch{len(watches)}"
+                options = "--watch", "--json", "--config", feed.terminal_config, "--state", tmp_path
+                watch = stack.enter_context(programs.running(*clock, KESTREL, *call, *options, log=file))
+                watches.append((watch, file))
+
+        def times_in(file):
+            lines = file.read_text().split("\n")[:-1]
+            return [int(json.loads(each)["time_ns"]) / 1e9 for each in lines if '"state":"live"' in each]
+
+        for watch, file in watches:
+            wait_until(lambda: times_in(file), "the first answer")
+            watch.send_signal(signal.SIGSTOP)
+        life = longest_life(daemon)
+        time.sleep(life + 4)
+        for watch, file in watches:
+            seen, resumed = len(times_in(file)), time.time()
+            watch.send_signal(signal.SIGCONT)
+            wait_until(lambda: times_in(file)[-1] > resumed, "a new answer")
+            # One may have been past its last check when the signal came.
+            assert sum(stamp < resumed - life for stamp in times_in(file)[seen:]) <= 1
+
+
+def test_a_watch_whose_request_was_held_up_asks_again(feed, tmp_path):
+    with Daemon(feed, tmp_path) as daemon:
+        daemon.process.send_signal(signal.SIGSTOP)
+        with running(feed, tmp_path, "read", "K0001", "--watch", "--interval", "3600") as command:
+            try:
+                wait_until(lambda: has_a_waiting_caller(daemon), "the request")
+                time.sleep(1.5)
+            finally:
+                daemon.process.send_signal(signal.SIGCONT)
+            assert any('"state":"live"' in line for line in command.stdout)
+
+
+def has_a_waiting_caller(daemon):
+    return programs.run("ss", "-Htn", "state", "established", "dport", f":{daemon.port}").stdout
+
+
+def test_a_command_that_runs_its_own_terminal_checks_an_answer_again_once_it_is_spelled(feed, tmp_path):
+    """It is held up as it writes the summary of its rows, to a reader that takes nothing."""
+    errors, blocked = os.pipe()
+    room = os.write(blocked, b" " * fcntl.fcntl(blocked, fcntl.F_GETPIPE_SZ))
+    words = "read", "K0001", "--config", feed.terminal_config, "--state", tmp_path
+    with kestrel_package.Terminal(feed.terminal_config, state_folder=tmp_path) as host:
+        life = json.loads(kestrel(*words, "--json").stdout)["max_age_ms"] / 1000
+        command = subprocess.Popen([KESTREL, *words, "--csv"], stdout=subprocess.PIPE, stderr=blocked)
+        try:
+            wait_until(lambda: "pipe_write" in Path(f"/proc/{command.pid}/wchan").read_text(), "its summary")
+            time.sleep(life + 1)
+            answered(lambda: feed.redis().hset("K0001", "name", "Written meanwhile") == 0)
+            wait_until(lambda: host.read(["K0001"])["K0001"]["name"] == "Written meanwhile")
+            os.read(errors, room)
+            assert b"Written meanwhile" in command.communicate(timeout=DEADLINE_S)[0]
+        finally:
+            command.kill()
+            os.close(errors)
+            os.close(blocked)
 
 
 def test_a_command_that_is_merely_slow_takes_its_first_answer_and_states_its_age(feed, tmp_path):

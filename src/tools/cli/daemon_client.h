@@ -17,10 +17,10 @@ struct DaemonCall {
   bool is_scan = false;  ///< Its answers are the pieces of one snapshot.
 };
 
-/// One line of a reply: the JSON of an answer if it is live, and otherwise of the progress.
+/// One line of a watch.
 struct DaemonUpdate {
   Progress progress;
-  std::string json;
+  std::string text;  ///< Of the answer, if it is live.
 };
 
 /// Its calls throw InputError if the daemon refuses, ends or falls silent, or is not to be trusted.
@@ -32,21 +32,23 @@ class DaemonClient {
   /// the address is loopback.
   DaemonClient(config::HostPort address, FeedId feed, Announcement announcement = {});
 
-  /// Gives the answer's JSON, and asks again if that waited too long for this command. Throws Unavailable.
-  [[nodiscard]] std::string ask(DaemonCall call, const Wait& wait, std::optional<Timestamp> at) const;
-  /// The same for a reply of several answers, each of which it passes on. Throws Aborted if they grow
-  /// too old after the first.
-  void ask(DaemonCall call, const Wait& wait, std::optional<Timestamp> at,
-           const std::function<void(const std::string&)>& take) const;
+  /// Makes an answer's JSON into what is to be printed, after which that answer has its last check.
+  using Format = std::function<std::string(const std::string&)>;
+  using Print = std::function<void(const std::string&)>;
+  /// Prints each answer of the reply, and asks again if the first waited too long for this command. Throws
+  /// Unavailable, or Aborted if they grow too old after the first.
+  void ask(DaemonCall call, const Wait& wait, std::optional<Timestamp> at, const Format& format,
+           const Print& print) const;
   /// Passes on each update of a watch, until a stop is requested. It skips answers that have queued up. Once
   /// the daemon has answered, its end only makes the watch stale until it is back.
-  void follow(DaemonCall call, Duration interval, const std::function<void(const DaemonUpdate&)>& take) const;
+  void follow(DaemonCall call, Duration interval, const Format& format,
+              const std::function<void(const DaemonUpdate&)>& take) const;
 
  private:
   /// One request of `ask`. Gives false if it is worth making again, since this command was held up before it
-  /// had passed anything on.
-  bool try_to_ask(DaemonCall call, const Wait& wait, bool takes_late_answer,
-                  const std::function<void(const std::string&)>& take) const;
+  /// had printed anything.
+  bool try_to_ask(DaemonCall call, const Wait& wait, bool takes_late_answer, const Format& format,
+                  const Print& print) const;
   /// Passes on each line of the reply, until it ends or `take` gives false. Says whether it came whole.
   bool post(DaemonCall call, const http::Patience& patience,
             const std::function<bool(const std::string&)>& take) const;
