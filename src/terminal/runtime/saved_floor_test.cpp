@@ -69,5 +69,18 @@ TEST(SavedFloor, OutlastsACacheOfAnEarlierFormat) {
   EXPECT_EQ(terminal.status().reading("pages_revalidated"), 0);
 }
 
+TEST(SavedCache, IsPrivateAndSoBecomesOneThatAnEarlierReleaseLeft) {
+  using std::filesystem::perms;
+  const os::ScratchFolder scratch;
+  runtime::StateFolder(scratch.path(), TestFeed::kFeed).save_cache([](os::CheckedFileWriter& file) {
+    file.write(Bytes(1));
+  });
+  const std::filesystem::path file = *std::filesystem::directory_iterator(scratch.path());
+  EXPECT_EQ(status(file).permissions(), perms::owner_read | perms::owner_write);
+  permissions(file, perms::others_read, std::filesystem::perm_options::add);
+  const runtime::StateFolder later(scratch.path(), TestFeed::kFeed);
+  EXPECT_EQ(status(file).permissions(), perms::owner_read | perms::owner_write);
+}
+
 }  // namespace
 }  // namespace kestrel::client_testing
