@@ -95,6 +95,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 
 | Entry | Decision, and what it gained | Superseded by |
 |---|---|---|
+| [old-answers](old-answers.md) | Date a daemon's lines and a publisher's signs of life by what is proven, store heirs, keep a scan on one server, and take the seats' day back only by a list. | |
 | [sequencing](sequencing.md) | Put every batch's outcome in the log. Through 16 takeovers, none of 27,370 batches was left in doubt. | |
 | [runs](runs.md) | Let only the log create a run of numbered batches, and evict without a walk. A flood of names had stopped the feed for 25 s. | |
 | [admission](admission.md) | Admit batches by the bytes that really air. That ended five ways for legal input to stop the feed or starve a publisher. | |

@@ -24,3 +24,5 @@ A cursor has no bit to spare for either, and to mix a hash into it would make er
 
 **Tests.** `Scanner.BelievesNoCursorOfAnotherLineage`, `TellsApartTwoRecordsThatHeldOneSlotInOneTick`, `MissesNoneWhenAKeyWithTheSameHashTakesTheCursorsSlot` and
 `GoesOnFromAnotherServersCursorOnlyIfItKnowsWhatTheSlotHeld`. `WideHostileFeed` scans across servers under churn.
+
+**Later.** [A cursor is now only what one server remembers](../old-answers.md).

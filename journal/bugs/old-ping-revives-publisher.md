@@ -28,3 +28,5 @@ A ping that had waited out a pause of 27 s still counted in 5 of 8 runs. The bro
 **Tests.** `Access.APingOrAWriteIsASignOfLifeFromWhenItArrived`,
 `InflightBatchesTest.ARequestThatWaitedIsASignOfLifeFromWhenItsBatchWasTaken`, and the paused server in
 `tests/end_to_end/test_old_views.py`.
+
+**Later.** [Signs of life are now dated by the last reply](../old-answers.md).

@@ -11,3 +11,5 @@
 The feed does not know who wrote a value, so a publisher is also named for keys and fields that it could have written and never did.
 
 **What is left.** Another publisher's right to those values ends the warning, though it may never write them (`NarrowerRights.AndForThoseThatOnlyAnOccasionalPublisherMayWrite`).
+
+**Later.** [Only a named heir now ends the warning](../old-answers.md).

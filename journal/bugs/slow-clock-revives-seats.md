@@ -18,3 +18,5 @@ A second model tester ran a restore on the one server with a slow clock. An ende
 `EndedSeat.NorByClocksThatAllGoBackIntoTheOutage` is the expected failure.
 
 **Test.** `test_a_seat_past_its_last_day_gets_no_key_from_a_slow_clock` and `EndedSeat.*`.
+
+**Later.** [The seats' day now goes back only by a list](../old-answers.md).

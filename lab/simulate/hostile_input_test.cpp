@@ -110,7 +110,7 @@ TEST_P(HostileFeed, AcknowledgesAgainAndNeverHandsOver) {
   exchange.check_stores();
 }
 
-/// A SCAN that goes to another server at each call.
+/// A SCAN that goes to another server at each of the first calls of a walk.
 class RovingScan {
  public:
   RovingScan(Dice dice, Exchange& exchange) : dice_(dice), exchange_(exchange), scanners_(kMostServers) {
@@ -127,15 +127,17 @@ class RovingScan {
   }
 
   void call() {
-    const std::size_t server = dice_.below(exchange_.cluster().servers.size());
-    const engine::StateMachine& state = exchange_.cluster().servers[server]->parts().state_machine;
+    constexpr int kRovingCalls = 6;
+    if (calls_ < kRovingCalls) server_ = dice_.below(exchange_.cluster().servers.size());
+    const engine::StateMachine& state = exchange_.cluster().servers[server_]->parts().state_machine;
     const store::Store& store = state.store()[kRestChannel];
     if (store.version() < version_) return;  // A read waits until its server has caught up.
     version_ = store.version();
     request_.count = dice_.pick<std::size_t>({1, 100, 1000, resp::kMaxScanCount});
-    const resp::ScanResult result = scanners_[server].scan(store, request_, state.ticks());
+    const resp::ScanResult result = scanners_[server_].scan(store, request_);
     seen_.insert(result.keys.begin(), result.keys.end());
     request_.cursor = result.cursor;
+    calls_ = result.cursor == 0 ? 0 : calls_ + 1;
     if (result.cursor != 0) return;
     EXPECT_TRUE(std::ranges::includes(std::exchange(seen_, {}), lasting_)) << "a scan missed a lasting key";
     ++walks_;
@@ -149,6 +151,8 @@ class RovingScan {
   std::vector<resp::Scanner> scanners_;
   /// The longest pattern that matches every key.
   resp::ScanRequest request_{.pattern = "*[" + std::string(resp::kMaxPatternBytes - 4, 'K') + "]*"};
+  std::size_t server_ = 0;
+  int calls_ = 0;
   Version version_ = 0;
   std::set<std::string> lasting_;
   std::set<std::string> seen_;

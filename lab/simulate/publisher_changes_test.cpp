@@ -62,14 +62,11 @@ class PublishersModel {
 
   std::vector<std::string> silent_at(FeedTime now) {
     std::set<std::string> names;
-    const bool record_is_abandoned = std::ranges::none_of(table.rows, [](const auto& row) {
-      return !row.second.removed() && row.second.rights.key_prefixes.empty();
-    });
     for (const auto& [id, publisher] : table.rows) {
       const bool overdue =
           now - std::max(heard_.at(id), reopens_[id]) > publisher.silence_deadline.value_or(30s);
       if (overdue && !publisher.occasional) ++tally["overdue"];
-      const bool has_left_it = record_is_abandoned && could_write_record_.contains(id);
+      const bool has_left_it = !publisher.rights.key_prefixes.empty() && could_write_record_.contains(id);
       if (publisher.removed() || ((overdue || has_left_it) && !publisher.occasional))
         names.insert(publisher.name);
     }

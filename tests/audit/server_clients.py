@@ -131,6 +131,8 @@ def doze(plan: Plan) -> None:
     alive_until = 0.0
     while not alive_until or not plan.reached("quiet"):  # A short branch may end before this starts.
         for _ in range(6):
+            with contextlib.suppress(Lost):
+                session.call([["PING"]])  # It is no sign of life, but its reply dates the write.
             alive_until = max(alive_until, write_plainly(recorder, session, SLEEPER, "S~sleeper").arrived_by)
             time.sleep(0.4)
         time.sleep(6)

@@ -52,11 +52,10 @@ def test_a_batch_across_channels_commits_whole_or_not_at_all(feed, tmp_path):
 
 
 def test_a_scan_goes_through_every_channel_in_key_order_on_any_server(feed):
-    found, cursor = [], 0
-    while cursor or not found:
-        cursor, keys = feed.servers[len(found) % 3].redis().scan(cursor, count=37)
-        found += keys
-    assert found == KEYS
+    for server in feed.servers:
+        assert list(server.redis().scan_iter(count=37)) == KEYS
+    cursor, _ = feed.servers[0].redis().scan(count=500)
+    assert feed.servers[1].redis().scan(cursor, count=37)[1] == KEYS[:37]
     assert feed.redis().dbsize() == 1000
 
 

@@ -99,6 +99,10 @@ def test_paying_seats_read_a_write_after_the_clock_was_past_their_last_day(make_
         time.sleep(5)
         wait_until(lambda: all_say("state", "stale"), "the wrong clock to show")
         restart_with_clocks(feed, tmp_path)
+        apply = "apply", tmp_path / "seats.csv", "--no-wait"
+        wait_until(lambda: "--confirm-returns" in seats(feed, *apply, check=False).stderr, "the question")
+        assert "entitled" not in seats(feed, "list").stdout
+        seats(feed, *apply, "--confirm-returns", count)
         if count > 5000:  # Their turn takes longer than a test may.
             assert refuses(feed, "keys have yet to air")
             return

@@ -152,12 +152,15 @@ def test_by_default_a_dead_publisher_is_named_though_it_has_only_loaded(make_fee
     assert server.status()["silent_publishers"] == ["files", "quotes"]
 
 
-def test_a_live_publisher_is_named_for_values_that_nobody_may_write_any_more(make_feed, tmp_path):
-    feed = make_feed("--publisher", "quotes")
+def test_a_live_publisher_is_named_for_values_that_it_may_no_longer_write_until_they_have_an_heir(
+    make_feed, tmp_path
+):
+    feed = make_feed("--publisher", "quotes,other")
+    publisher(feed, "set", "other", "--silence-deadline-ms", 3_600_000)
     (server,) = feed.servers
     change = "publisher", "set", "quotes", "--config", server.config, "--silence-deadline-ms", 3_600_000
     log_in(feed, server, "quotes").hset("K0501", "bid", 1)
-    command(*change, "--key-prefixes", "K00")
+    assert "--heirs" in command(*change, "--key-prefixes", "K00").stderr
     with Daemon(feed, tmp_path / "state") as daemon:
 
         def named_for(key):
@@ -165,8 +168,30 @@ def test_a_live_publisher_is_named_for_values_that_nobody_may_write_any_more(mak
 
         wait_until(lambda: named_for("K0501") == ["quotes"])
         assert not named_for("K0001")
+        assert "heirs other" in command(*change, "--heirs", "other").stdout
+        wait_until(lambda: named_for("K0501") == [])
+        command(*change, "--key-prefixes", "K000")
+        wait_until(lambda: named_for("K0050") == ["quotes"])
         command(*change, "--all-keys")
         wait_until(lambda: not server.status()["silent_publishers"])
+
+
+@pytest.mark.parametrize("sign", ["PING ALIVE", "HSET K0001 bid 1"])
+def test_a_sign_of_life_that_may_have_been_held_up_for_a_deadline_revives_nobody(make_feed, sign):
+    """To a server, one that the network held up is the same as the first of an idle connection."""
+    feed, (client,) = feed_with_a_deadline(make_feed, 1, 3000)
+    (server,) = feed.servers
+
+    def silent_after_a_sign():
+        client.execute_command(*sign.split())
+        due = server.status()["version"] + 3
+        wait_until(lambda: server.status()["version"] >= due)
+        return server.status()["silent_publishers"]
+
+    client.ping()
+    time.sleep(3.5)
+    assert silent_after_a_sign() == ["quotes"]
+    wait_until(lambda: not silent_after_a_sign(), "a sign of life")
 
 
 def test_refused_writes_that_take_the_servers_in_turn_are_no_sign_of_life(make_feed):

@@ -96,6 +96,9 @@ def test_a_successor_knows_that_a_publisher_wrote_just_before_the_takeover(make_
         connections = {key: client.connection_pool.get_connection("HSET") for key, client in clients.items()}
         wait_until(lambda: old.status()["silent_publishers"] == sorted(names), "the deadlines")
         started = time.time()
+        for connection in connections.values():
+            connection.send_command("PING")  # It is no sign of life, but its reply dates the write.
+            connection.read_response()
         for key, connection in connections.items():
             time.sleep(0.005)
             connection.send_command("HSET", key, "volume", 1)

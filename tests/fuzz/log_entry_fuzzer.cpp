@@ -31,7 +31,8 @@ void try_input(ByteView input) {
     sequencer::Entry entry = sequencer::decode_entry(in.rest());
     // That mark stands for the format that was read, and entries are written only in today's.
     insist(entry.is_outdated == (input[1] < 7), "an entry has the wrong mark for its format");
-    entry.is_outdated = false;
+    insist(entry.day_follows_clock == (input[1] < 8), "an entry has the wrong mark for its format");
+    entry.is_outdated = entry.day_follows_clock = false;
     insist(sequencer::decode_entry(sequencer::encode_entry(entry)) == entry,
            "an entry changes when it is written and read");
   } else if (kind == 1) {

@@ -61,6 +61,7 @@ struct Batch {
   Instant received;       ///< When it reached that machine, so it was sent no later.
   Instant open_until;     ///< Its publisher had certainly not closed its connection by then.
   Duration round_trip{};  ///< Between its publisher's machine and that one.
+  Duration transit{};     ///< The longest that it can have been on its way there.
   std::optional<Opening> opening;
 
   // What the server that took the batch relied on. Its view may be old, so the broadcaster checks each.

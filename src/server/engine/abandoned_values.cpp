@@ -24,10 +24,14 @@ void add_claims(Claims& claims, const publishers::Rights& rights, const Schema& 
   for (const std::string& prefix : rights.key_prefixes) claims[prefix] |= fields;
 }
 
-Claims present_claims(const publishers::PublisherTable& table, const Schema& schema) {
+/// Its own and its heirs'. That another may write a value does not show that it ever will.
+Claims present_claims(const publishers::Publisher& publisher, const publishers::PublisherTable& table,
+                      const Schema& schema) {
   Claims claims;
-  for (const auto& [id, publisher] : table.rows) {
-    if (!publisher.removed()) add_claims(claims, publisher.rights, schema);
+  add_claims(claims, publisher.rights, schema);
+  for (const PublisherId id : publisher.heirs) {
+    if (const auto heir = table.rows.find(id); heir != table.rows.end() && !heir->second.removed())
+      add_claims(claims, heir->second.rights, schema);
   }
   return claims;
 }
@@ -117,11 +121,10 @@ const WriteScopes& AbandonedValues::scopes(const publishers::Silence& silence,
     return scopes_;
   due_ = store.version() + kVersionsBetweenLooks;
   scopes_.clear();
-  Claims present;
   for (const auto& [id, publisher] : table.rows) {
     const std::optional<publishers::Rights> written = silence.conduct_of(id).written;
     if (publisher.removed() || publisher.occasional || !written || *written == publisher.rights) continue;
-    if (present.empty()) present = present_claims(table, store.schema());
+    const Claims present = present_claims(publisher, table, store.schema());
     Claims past;
     add_claims(past, *written, store.schema());
     Search search(present, store);

@@ -1,4 +1,4 @@
-// Finds the values that a publisher's narrower rights have left behind, and that nobody may write now.
+// Finds the values that a publisher's narrower rights have left behind, and that no heir of it may write.
 #pragma once
 
 #include "server/publishers/silence.h"

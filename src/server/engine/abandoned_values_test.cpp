@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "expected_failure.h"
 #include "server/store/test_support.h"
 
 namespace kestrel::engine {
@@ -30,9 +29,10 @@ struct NarrowerRights : testing::Test {
   AbandonedValues abandoned;
 };
 
-TEST_F(NarrowerRights, NameTheirPublisherForTheKeysThatNobodyMayWriteNow) {
+TEST_F(NarrowerRights, NameTheirPublisherForTheKeysThatNoHeirMayWrite) {
   EXPECT_THAT(named_with({{"EU."}}).at("quotes").key_prefixes, ElementsAre("EX", "U"));
   table.add(2, {.name = "other", .rights = {{"US.A"}}}, publishers::hash_of(0, "2"));
+  table.name_heirs("quotes", {"other"});
   EXPECT_THAT(named_with({{"EU.", "EXA"}}).at("quotes").key_prefixes, ElementsAre("EX", "US.B"));
   EXPECT_THAT(named_with({{"E", "US.B"}}), IsEmpty());
 }
@@ -44,9 +44,21 @@ TEST_F(NarrowerRights, AndForSuchFields) {
   EXPECT_THAT(scope.fields, testing::Not(testing::Contains(store_testing::kName)));
 }
 
-TEST_F(NarrowerRights, AndForThoseThatOnlyAnOccasionalPublisherMayWrite) {
+TEST_F(NarrowerRights, AndForThoseThatOthersMerelyMayWrite) {
   table.add(2, {.name = "loader", .occasional = true}, publishers::hash_of(0, "2"));
-  expect_failure("not named", [&] { EXPECT_FALSE(named_with({{"EU."}}).empty()) << "it is not named"; });
+  table.add(3, {.name = "stream"}, publishers::hash_of(0, "3"));
+  silence.pass({}, {{2, {}}, {3, {.live = true}}}, table, {});
+  EXPECT_TRUE(named_with({{"EU."}}).contains("quotes"));
+}
+
+TEST_F(NarrowerRights, AndAgainOnceTheHeirHasGone) {
+  table.add(2, {.name = "heir"}, publishers::hash_of(0, "2"));
+  table.name_heirs("quotes", {"heir"});
+  EXPECT_THAT(named_with({{"EU."}}), IsEmpty());
+  table.revoke_credentials("heir");
+  table.forget("heir");
+  table.add(3, {.name = "heir"}, publishers::hash_of(0, "3"));
+  EXPECT_TRUE(named_with({{"EU."}}).contains("quotes"));
 }
 
 }  // namespace

@@ -5,7 +5,6 @@
 
 #include "base/record/assert.h"
 #include "server/sequencer/committed_state.h"
-#include "server/store/version_ticks.h"
 #include "server/uplink/transmitter.h"
 
 namespace kestrel::engine {
@@ -56,8 +55,6 @@ class StateMachine {
 
   /// Another thread may use it within read(), once that has given it a store.
   [[nodiscard]] const loads::LoadState& loads() const { return state().loads(); }
-  /// So it may this.
-  [[nodiscard]] const store::VersionTicks& ticks() const { return ticks_; }
 
   /// Gives null if nothing is loaded.
   void read(const std::function<void(const store::ChannelStores*)>& reader) const;
@@ -77,7 +74,6 @@ class StateMachine {
   std::function<void(const seats::SeatState&)> on_seats_;
   mutable std::shared_mutex store_mutex_;
   std::unique_ptr<sequencer::CommittedState> state_;
-  store::VersionTicks ticks_;
   Version base_ = 0;
 
   mutable std::mutex schema_mutex_;

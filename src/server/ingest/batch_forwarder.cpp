@@ -95,10 +95,7 @@ void BatchForwarder::settle(Instant now) {
     }
     news_taken_.notify_one();
     for (const auto& [entry, applied_at] : news.entries) inflight_.applied(entry, applied_at, replies);
-    if (inflight_.lapses() != lapses_) {
-      last_lapse_ = now;
-      stragglers_until_ = stragglers_.after(inflight_.lapses() - lapses_, now);
-    }
+    if (inflight_.lapses() != lapses_) last_lapse_ = now;
     counters_.recent.advance(now);
     commands_per_second_ = counters_.recent.pace().commands_per_second;
     steady_since_ = counters_.recent.pace().steady_since;

@@ -35,7 +35,6 @@ class BatchForwarder {
   [[nodiscard]] std::uint64_t lapses() const { return lapses_; }
   /// When a replay last showed that this server had been out of touch.
   [[nodiscard]] Instant last_lapse() const { return last_lapse_; }
-  [[nodiscard]] Instant stragglers_until() const { return stragglers_until_; }
   [[nodiscard]] publishers::Pace pace() const { return {commands_per_second_, steady_since_}; }
 
   /// These two leave the work to settle(). The first blocks if that is far behind.
@@ -82,8 +81,6 @@ class BatchForwarder {
   Instant answered_at_ = Instant::max();
   std::atomic<std::uint64_t> lapses_ = 0;
   std::atomic<Instant> last_lapse_{};
-  Stragglers stragglers_;
-  std::atomic<Instant> stragglers_until_{};
   std::atomic<std::size_t> commands_per_second_ = 0;
   std::atomic<Instant> steady_since_ = Instant::max();
 

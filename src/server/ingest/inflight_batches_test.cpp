@@ -345,15 +345,6 @@ TEST_F(InflightBatchesTest, APauseOfTheWholeFeedOrAStepOfItsClockIsNoLapse) {
   EXPECT_EQ(inflight.lapses(), 0);
 }
 
-TEST(Stragglers, AreAwaitedForAboutAsLongAgainAsTheLapseLasted) {
-  Stragglers stragglers;
-  const Instant now(1h);
-  stragglers.after(4, now);
-  EXPECT_EQ(stragglers.after(6, now), now + 11250ms);
-  EXPECT_EQ(stragglers.after(1, now + 1h), now + 1h + 2250ms);
-  EXPECT_EQ(stragglers.after(1000, now + 2h), now + 2h + 2min);
-}
-
 TEST(RecentReceipts, MeasuresThePaceAndSinceWhenItHasBeenSteady) {
   RecentReceipts recent;
   Instant now(std::chrono::hours(1));

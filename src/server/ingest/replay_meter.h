@@ -39,25 +39,4 @@ class ReplayMeter {
   Duration stalled_{};  ///< What is left of a stall, less the versions that have been applied since.
 };
 
-/// Until when input that was sent during a lapse may still arrive. TCP doubles its wait at each try, so that
-/// is as long again as the lapse lasted.
-class Stragglers {
- public:
-  /// Each of the `lapses` stands for kMostLag.
-  Instant after(std::uint64_t lapses, Instant now) {
-    if (now > until_) missed_ = {};
-    missed_ += static_cast<int>(lapses) * sequencer::kMostLag;
-    until_ = now + std::min(missed_ + kUncounted, kLongestWait);
-    return until_;
-  }
-
- private:
-  /// The remainder that made no lapse, and TCP's first wait.
-  static constexpr Duration kUncounted = sequencer::kMostLag + std::chrono::milliseconds(250);
-  static constexpr Duration kLongestWait = std::chrono::minutes(2);
-
-  Duration missed_{};
-  Instant until_;
-};
-
 }  // namespace kestrel::ingest

@@ -14,12 +14,10 @@ class PublisherService final : public resp::FeedService {
   [[nodiscard]] std::uint64_t air_bits_per_second() const override;
   [[nodiscard]] std::uint64_t lapses() const override { return node_.forwarder.lapses(); }
   [[nodiscard]] Instant last_lapse() const override { return node_.forwarder.last_lapse(); }
-  [[nodiscard]] Instant stragglers_until() const override { return node_.forwarder.stragglers_until(); }
   [[nodiscard]] publishers::Pace pace() const override { return node_.forwarder.pace(); }
   std::unique_ptr<resp::PublishStream> open_stream(publishers::ClosedTest closed) override;
   void read(std::function<void(const store::ChannelStores*)> reader) override;
   [[nodiscard]] const loads::LoadState& loads() const override { return node_.state_machine.loads(); }
-  [[nodiscard]] const store::VersionTicks& ticks() const override { return node_.state_machine.ticks(); }
   void show_life(Batch ping) override;
 
  private:

@@ -16,6 +16,8 @@ namespace {
 /// These stand in place of a deadline's milliseconds.
 constexpr std::int64_t kHasDefaultDeadline = 0;
 constexpr std::int64_t kIsOccasional = 1;
+/// The heirs follow it, and then the deadline.
+constexpr std::int64_t kHasHeirs = kMostDeadlineMs + 1;
 
 /// What both lists allow, if anything. An empty list allows everything.
 template <typename Includes>
@@ -91,6 +93,11 @@ void write_publisher(Writer& out, const Publisher& publisher) {
   out.varint(publisher.credentials.size());
   for (const CredentialHash& hash : publisher.credentials) out.raw(hash);
   write_rights(out, publisher.rights);
+  if (!publisher.heirs.empty()) {
+    out.varint(kHasHeirs);
+    out.varint(publisher.heirs.size());
+    for (const PublisherId heir : publisher.heirs) out.fixed(heir);
+  }
   if (publisher.silence_deadline) {
     out.varint(*publisher.silence_deadline / std::chrono::milliseconds(1));
   } else {
@@ -103,7 +110,12 @@ Publisher read_publisher(Reader& in) {
   publisher.credentials.resize(in.bounded(in.remaining() / sizeof(CredentialHash)));
   for (CredentialHash& hash : publisher.credentials) std::ranges::copy(in.raw(hash.size()), hash.begin());
   publisher.rights = read_rights(in);
-  const auto deadline = static_cast<std::int64_t>(in.bounded(kMostDeadlineMs));
+  auto deadline = static_cast<std::int64_t>(in.bounded(kHasHeirs));
+  if (deadline == kHasHeirs) {
+    publisher.heirs.resize(in.bounded(in.remaining() / sizeof(PublisherId)));
+    for (PublisherId& heir : publisher.heirs) heir = in.fixed<PublisherId>();
+    deadline = static_cast<std::int64_t>(in.bounded(kMostDeadlineMs));
+  }
   publisher.occasional = deadline == kIsOccasional;
   if (deadline > kIsOccasional) publisher.silence_deadline = std::chrono::milliseconds(deadline);
   return publisher;

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/record/publisher_id.h"
 #include "base/record/schema.h"
 #include "server/publishers/credential.h"
 
@@ -35,6 +36,8 @@ struct Publisher {
   /// At most one of these two is set. With neither it has kDefaultDeadline.
   std::optional<Duration> silence_deadline;
   bool occasional = false;
+  /// Those that the operator says keep up what it once wrote and may no longer write.
+  std::vector<PublisherId> heirs;
 
   [[nodiscard]] bool removed() const { return credentials.empty(); }
   bool operator==(const Publisher&) const = default;

@@ -56,6 +56,17 @@ void PublisherTable::rename(std::string_view name, const std::string& new_name) 
   publisher.name = new_name;
 }
 
+void PublisherTable::name_heirs(std::string_view name, const std::vector<std::string>& heirs) {
+  std::set<PublisherId> ids;
+  for (const std::string& heir : heirs) {
+    if (named(heir).removed())
+      throw InputError(fmt::format("publisher {} has been removed", in_quotes(heir)));
+    if (heir == name) throw InputError("a publisher cannot be its own heir");
+    ids.insert(find(heir).value());
+  }
+  named(name).heirs.assign(ids.begin(), ids.end());
+}
+
 void PublisherTable::give_credential(std::string_view name, const CredentialHash& credential) {
   Publisher& publisher = named(name);
   require_new_credential(*this, credential);

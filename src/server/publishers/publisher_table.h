@@ -33,6 +33,8 @@ struct PublisherTable {
   /// `id` must be new.
   void add(PublisherId id, Publisher publisher, const CredentialHash& credential);
   void rename(std::string_view name, const std::string& new_name);
+  /// In place of those that it has.
+  void name_heirs(std::string_view name, const std::vector<std::string>& heirs);
   /// Beside those that it has. This brings a removed publisher back.
   void give_credential(std::string_view name, const CredentialHash& credential);
   /// All but the `kept` newest.

@@ -38,9 +38,17 @@ TEST_F(Table, KeepsTheNewestCredentialWhenARotationEnds) {
   EXPECT_THAT(table.revoked, testing::ElementsAre(fingerprint_of(first)));
 }
 
+TEST_F(Table, TakesAsAnHeirOnlyAnotherPublisherThatCanLogIn) {
+  table.add(2, {"gone"}, second);
+  table.revoke_credentials("gone");
+  for (const char* heir : {"nobody", "gone", "quotes"})
+    EXPECT_THROW(table.name_heirs("quotes", {heir}), InputError) << heir;
+}
+
 TEST_F(Table, IsReadAsWritten) {
   table.add(2, {"files", {}, {{"A", "B"}, {"bid"}, false}, std::nullopt, true}, second);
   table.named("quotes").silence_deadline = std::chrono::milliseconds(kMostDeadlineMs);
+  table.name_heirs("quotes", {"files"});
   table.revoked = {3};
   table.earlier = {{4, {"old", {{"C"}}}}};
   Bytes bytes;

@@ -215,5 +215,29 @@ TEST_F(Silent, OneKeepsTheScopeOfTheRightsThatItHasUsed) {
   EXPECT_EQ(silence.silent(table, schema).at("quotes"), WriteScope());
 }
 
+TEST_F(Silent, IsOneWhoseLastSignOfLifeWasSentADeadlineAgoHoweverLateItCame) {
+  for (Batch sign : {kWrite, Batch{.alive = true}}) {
+    EXPECT_EQ(after(1h).size(), 1);
+    sign.transit = 31s;
+    EXPECT_EQ(after(1s, {sign}).size(), 1);
+    sign.transit = 20s;
+    EXPECT_TRUE(after(1s, {sign}).empty());
+    EXPECT_TRUE(after(10s).empty());
+    EXPECT_EQ(after(1ms).size(), 1);
+  }
+}
+
+TEST_F(Silent, IsNotOneWhoseIdleConnectionSpeaksBesideABusyOne) {
+  const Batch idle{.alive = true, .transit = 1h};
+  after(1h);
+  EXPECT_TRUE(after(1s, {idle, kWrite, idle}).empty());
+  EXPECT_TRUE(after(1s, {idle}).empty());
+}
+
+TEST_F(Silent, NorOneThatClosesItsSessionOnAnIdleConnection) {
+  after(1h);
+  EXPECT_TRUE(after(1s, {{.transit = 1h, .reopens = now + 8h}}).empty());
+}
+
 }  // namespace
 }  // namespace kestrel::publishers

@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "expected_failure.h"
 #include "server/resp/test_support.h"
 
 namespace kestrel::resp {
@@ -127,43 +126,42 @@ TEST_F(Access, OnlyAPingAliveThatHasNotWaitedIsOfferedToTheLog) {
   EXPECT_EQ(feed.pings.size(), 1);
 }
 
-TEST_F(Access, NorIsOneThatWaitedOutsideAPausedMachine) {
-  say("AUTH one\n");
-  feed.lapsed_at = Instant(std::chrono::seconds(60));
-  const Instant sent_again = feed.lapsed_at + std::chrono::seconds(1);
-  session.receive("PING ALIVE\n", {.last = sent_again, .received = sent_again});
-  session.advance();
-  EXPECT_TRUE(feed.pings.empty());
-  session.receive("PING ALIVE\n", {.last = sent_again, .received = sent_again, .open_until = sent_again});
-  session.advance();
-  EXPECT_EQ(feed.pings.size(), 1);
+struct Transit : Access {
+  Transit() { say("AUTH one\n"); }
+  /// The times are in seconds.
+  void arrive(std::string_view input, int received, int open_until, bool more_waits = false) {
+    const Instant at{std::chrono::seconds(received)};
+    session.receive(input, {.last = at,
+                            .more_waits = more_waits,
+                            .received = at,
+                            .open_until = Instant(std::chrono::seconds(open_until))});
+    session.advance();
+  }
+  [[nodiscard]] double of_last_ping() const { return seconds(feed.pings.back().transit); }
+};
+
+TEST_F(Transit, OfAPingOrAWriteThatTheNetworkHeldUpCountsFromWhenItsConnectionWasLastSeenOpen) {
+  arrive("PING ALIVE\nHSET a bid 1\n", 80, 60);
+  ASSERT_EQ(feed.pings.size(), 1);
+  EXPECT_EQ(of_last_ping(), 20);
+  EXPECT_EQ(seconds(feed.waiting.at(0).first.transit), 20);
 }
 
-TEST_F(Access, ButOneThatComesTooLongAfterThePauseToHaveWaitedIs) {
-  say("AUTH one\n");
+TEST_F(Transit, SoDoesThatOfOneWhichWaitedOutsideAPausedMachineAndNoneIsPassedOver) {
   feed.lapsed_at = Instant(std::chrono::seconds(60));
-  const Instant sent = feed.stragglers_until() + std::chrono::seconds(1);
-  session.receive("PING ALIVE\n", {.last = sent, .received = sent});
-  session.advance();
-  EXPECT_EQ(feed.pings.size(), 1);
+  arrive("PING ALIVE\n", 61, 30);
+  ASSERT_EQ(feed.pings.size(), 1);
+  EXPECT_EQ(of_last_ping(), 31);
+  arrive("PING ALIVE\n", 62, 61);
+  EXPECT_EQ(of_last_ping(), 1);
 }
 
-TEST_F(Access, APingThatTheNetworkHeldUpIsNotOffered) {
-  say("AUTH one\n");
-  const Instant sent(std::chrono::seconds(60));
-  const Instant arrived = sent + std::chrono::seconds(20);
-  session.receive("PING ALIVE\n", {.last = arrived, .received = arrived, .open_until = sent});
-  session.advance();
-  expect_failure("counts", [&] { EXPECT_TRUE(feed.pings.empty()) << "it counts from its arrival"; });
-}
-
-TEST_F(Access, OneThatIsSentJustAfterItsServersPauseIs) {
-  say("AUTH one\n");
-  feed.lapsed_at = Instant(std::chrono::seconds(60));
-  const Instant sent = feed.lapsed_at + std::chrono::seconds(2);
-  session.receive("PING ALIVE\n", {.last = sent, .received = sent});
-  session.advance();
-  expect_failure("passed over", [&] { EXPECT_EQ(feed.pings.size(), 1) << "it is passed over"; });
+TEST_F(Transit, NeitherGrowsNorShrinksWhileInputWaitsForTheServer) {
+  for (const int received : {62, 70, 100}) {
+    arrive("PING ALIVE\n", received, 60, true);
+    ASSERT_FALSE(feed.pings.empty());
+    EXPECT_EQ(of_last_ping(), 2);
+  }
 }
 
 TEST_F(Access, APingAliveInABatchSharesItsFate) {

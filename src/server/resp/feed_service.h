@@ -9,7 +9,6 @@
 #include "server/loads/load_state.h"
 #include "server/publishers/receipt.h"
 #include "server/store/channel_stores.h"
-#include "server/store/version_ticks.h"
 
 namespace kestrel::resp {
 
@@ -40,8 +39,6 @@ class FeedService {
   [[nodiscard]] virtual std::uint64_t lapses() const = 0;
   /// When it last found that.
   [[nodiscard]] virtual Instant last_lapse() const = 0;
-  /// Until when input that was sent meanwhile may still arrive.
-  [[nodiscard]] virtual Instant stragglers_until() const = 0;
   [[nodiscard]] virtual publishers::Pace pace() const = 0;
   virtual std::unique_ptr<PublishStream> open_stream(ClosedTest closed) = 0;
   /// Calls `reader` once, from any thread, with a store that holds every batch acknowledged before this
@@ -49,8 +46,6 @@ class FeedService {
   virtual void read(std::function<void(const store::ChannelStores*)> reader) = 0;
   /// Only for a `reader` that has been given a store, during its call. It is of the same version.
   [[nodiscard]] virtual const loads::LoadState& loads() const = 0;
-  /// The same for the ticks up to that version.
-  [[nodiscard]] virtual const store::VersionTicks& ticks() const = 0;
   /// Offers a PING ALIVE to the log. Nobody waits for the outcome.
   virtual void show_life(Batch ping) = 0;
 };

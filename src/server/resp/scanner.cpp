@@ -11,37 +11,25 @@
 namespace kestrel::resp {
 namespace {
 
-constexpr std::uint64_t kTicks = store::VersionTicks::kCount;
-/// Cursors from here to twice this mean nothing to another server. Some clients hold them as doubles.
-constexpr std::uint64_t kFirstPrivateCursor = std::uint64_t{1} << 52U;
 constexpr std::size_t kRememberedCursors = 16'384;
+/// A cursor's remainder by this counts its walk's restarts, so that any server can tell.
+constexpr std::uint64_t kMostStarts = 8;
 
-std::uint64_t private_cursor() {
+/// Some clients hold it as a double.
+std::uint64_t random_cursor(std::uint64_t restarts) {
+  constexpr std::uint64_t kLeast = (std::uint64_t{1} << 52U) / kMostStarts;
   std::random_device source;
-  return std::uniform_int_distribution<std::uint64_t>(kFirstPrivateCursor,
-                                                      2 * kFirstPrivateCursor - 1)(source);
+  return std::uniform_int_distribution<std::uint64_t>(kLeast, 2 * kLeast - 1)(source) * kMostStarts +
+         restarts;
 }
 
-/// The key of the record that has been at the cursor's place since its tick began, if that is known.
-std::optional<std::string> key_named_by(std::uint64_t cursor, const store::ChannelStores& store,
-                                        const store::VersionTicks& ticks) {
-  if (cursor < kTicks || cursor >= kFirstPrivateCursor) return std::nullopt;
-  const std::uint64_t place = cursor / kTicks - 1;
-  const auto channel = static_cast<ChannelIndex>(place % kMaxChannels);
-  const auto id = static_cast<RecordId>(place / kMaxChannels);
-  const std::optional<Version> since = ticks.first_version_of(static_cast<std::uint32_t>(cursor % kTicks));
-  if (!since || !store.channels().has(channel) || !store[channel].held_since(id, *since)) return std::nullopt;
-  return std::string(store[channel].peek(page_of(id))->key(slot_of(id)));
-}
-
-/// The keys of the page that are within `range`, in order, with their slots.
-auto keys_within(const store::Page& page, const KeyRange& range) {
+/// The keys of the page that are within `range`, in order.
+std::vector<std::string_view> keys_within(const store::Page& page, const KeyRange& range) {
   const Column& column = *page.columns[kKeyField];
-  std::vector<std::pair<std::string_view, std::size_t>> keys;
+  std::vector<std::string_view> keys;
   keys.reserve(column.size());
   for (std::size_t slot = 0; slot < column.size(); ++slot) {
-    if (column.present[slot] != 0 && range.contains(column.text(slot)))
-      keys.emplace_back(column.text(slot), slot);
+    if (column.present[slot] != 0 && range.contains(column.text(slot))) keys.push_back(column.text(slot));
   }
   if (!std::ranges::is_sorted(keys)) std::ranges::sort(keys);
   return keys;
@@ -70,21 +58,18 @@ ScanRequest parse_scan(Words words) {
   return request;
 }
 
-ScanResult Scanner::scan(const store::ChannelStores& store, const ScanRequest& request,
-                         const store::VersionTicks& ticks) {
+ScanResult Scanner::scan(const store::ChannelStores& store, const ScanRequest& request) {
   const std::string_view prefix = glob_prefix(request.pattern);
-  std::optional<std::string> from = std::max(resume_key(store, request.cursor, ticks), std::string(prefix));
+  const Place place = place_of(request.cursor);
+  std::optional<std::string> from = std::max(place.key, std::string(prefix));
   const Glob glob(request.pattern);
   ScanResult result;
   for (std::size_t left = request.count; from && request.wants_hashes;) {
     const auto [channel, number, step] = store.stretch_from(*from);
-    for (const auto& [key, slot] : keys_within(*store[channel].peek(number), step)) {
+    for (const std::string_view key : keys_within(*store[channel].peek(number), step)) {
       if (!key.starts_with(prefix)) return result;
       if (left-- == 0) {
-        const std::uint64_t place = std::uint64_t{record_id(number, slot)} * kMaxChannels + channel;
-        result.cursor = (place + 1) * kTicks + ticks.latest();
-        if (!key_named_by(result.cursor, store, ticks)) result.cursor = private_cursor();
-        remember(result.cursor, key);
+        result.cursor = cursor_for({std::string(key), place.restarts});
         return result;
       }
       if (glob.matches(key)) result.keys.emplace_back(key);
@@ -94,21 +79,28 @@ ScanResult Scanner::scan(const store::ChannelStores& store, const ScanRequest& r
   return result;
 }
 
-std::string Scanner::resume_key(const store::ChannelStores& store, std::uint64_t cursor,
-                                const store::VersionTicks& ticks) {
-  if (std::optional<std::string> key = key_named_by(cursor, store, ticks)) return *std::move(key);
+Scanner::Place Scanner::place_of(std::uint64_t cursor) {
+  if (cursor == 0) return {};
+  const std::uint64_t restarts = cursor % kMostStarts;
   const std::scoped_lock lock(mutex_);
-  const auto known = keys_by_cursor_.find(cursor);
-  return known == keys_by_cursor_.end() ? "" : known->second;
+  if (const auto known = keys_by_cursor_.find(cursor); known != keys_by_cursor_.end())
+    return {known->second, restarts};
+  if (restarts + 1 == kMostStarts)
+    throw InputError("this server did not give that cursor, or has forgotten it: keep a SCAN on one server");
+  return {"", restarts + 1};
 }
 
-void Scanner::remember(std::uint64_t cursor, std::string_view key) {
+std::uint64_t Scanner::cursor_for(Place place) {
   const std::scoped_lock lock(mutex_);
-  if (keys_by_cursor_.insert_or_assign(cursor, key).second) oldest_first_.push_back(cursor);
+  std::uint64_t cursor = random_cursor(place.restarts);
+  while (keys_by_cursor_.contains(cursor)) cursor = random_cursor(place.restarts);
+  keys_by_cursor_.emplace(cursor, std::move(place.key));
+  oldest_first_.push_back(cursor);
   if (oldest_first_.size() > kRememberedCursors) {
     keys_by_cursor_.erase(oldest_first_.front());
     oldest_first_.pop_front();
   }
+  return cursor;
 }
 
 }  // namespace kestrel::resp

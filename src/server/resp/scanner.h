@@ -7,7 +7,6 @@
 
 #include "server/resp/request_parser.h"
 #include "server/store/channel_stores.h"
-#include "server/store/version_ticks.h"
 
 namespace kestrel::resp {
 
@@ -26,19 +25,22 @@ struct ScanResult {
   std::vector<std::string> keys;
 };
 
-/// A walk returns every key that is listed throughout it, however records move between pages. A cursor names
-/// the next key by its id and a tick, so any server can resume from it. If that record is newer, or has since
-/// moved or gone, the scanner remembers the key. If it does not, the walk starts again, which repeats keys
-/// but misses none. Safe to call from any thread.
+/// A walk returns every key that is listed throughout it, however records move between pages. A cursor is a
+/// random number, for which this scanner remembers the next key. At any other the walk starts again, which
+/// repeats keys but misses none. Safe to call from any thread.
 class Scanner {
  public:
-  ScanResult scan(const store::ChannelStores& store, const ScanRequest& request,
-                  const store::VersionTicks& ticks);
+  /// Throws InputError for a walk that has started again so often that it may never end.
+  ScanResult scan(const store::ChannelStores& store, const ScanRequest& request);
 
  private:
-  std::string resume_key(const store::ChannelStores& store, std::uint64_t cursor,
-                         const store::VersionTicks& ticks);
-  void remember(std::uint64_t cursor, std::string_view key);
+  struct Place {
+    std::string key;
+    std::uint64_t restarts = 0;
+  };
+
+  Place place_of(std::uint64_t cursor);
+  std::uint64_t cursor_for(Place place);
 
   std::mutex mutex_;
   std::unordered_map<std::uint64_t, std::string> keys_by_cursor_;

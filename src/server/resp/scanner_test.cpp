@@ -1,20 +1,17 @@
 #include "server/resp/scanner.h"
 
 #include <fmt/format.h>
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <ctime>
 #include <random>
 #include <set>
 
-#include "expected_failure.h"
 #include "server/resp/glob.h"
 #include "server/resp/test_support.h"
 
 namespace kestrel::resp {
 namespace {
-
-using namespace std::chrono_literals;
 
 std::string key_of(std::size_t number) { return fmt::format("a long shared prefix {:05}", number); }
 
@@ -25,14 +22,6 @@ void change(store::Store& store, Command::Kind kind, std::size_t first, std::siz
   store::Planner planner(store);
   planner.add(batch);
   store.apply(planner.plan().changes);
-}
-
-/// As if each version since `first` had begun a tick, in a history whose times count from `began`.
-store::VersionTicks ticks_of(const store::Store& store, Duration began = 1h, Version first = 0) {
-  store::VersionTicks ticks;
-  for (Version version = first; version <= store.version(); ++version)
-    ticks.note(version, FeedTime(began + std::chrono::seconds(version)));
-  return ticks;
 }
 
 /// Every tenth key stays, while runs of the others come and go and make pages split and merge.
@@ -47,13 +36,13 @@ void walk_under_churn(bool changes_server) {
   int calls = 0;
   do {
     ASSERT_LT(++calls, 2000);
-    const ScanResult result = scanner->scan(store, request, ticks_of(store));
+    const ScanResult result = scanner->scan(store, request);
     seen.insert(result.keys.begin(), result.keys.end());
     request.cursor = result.cursor;
     const std::size_t first = random() % (kKeys / 10) * 10;
     const auto kind = random() % 2 == 0 ? Command::Kind::kSet : Command::Kind::kDelete;
     for (std::size_t offset = 1; offset < 10; ++offset) change(store, kind, first + offset, first + 1500, 10);
-    if (changes_server) scanner = std::make_unique<Scanner>();
+    if (changes_server && calls % 3 == 0 && calls < 20) scanner = std::make_unique<Scanner>();
   } while (request.cursor != 0);
   for (std::size_t number = 0; number < kKeys; number += 10) {
     EXPECT_TRUE(changes_server ? seen.contains(key_of(number)) : seen.count(key_of(number)) == 1) << number;
@@ -61,16 +50,15 @@ void walk_under_churn(bool changes_server) {
 }
 
 TEST(Scanner, ReturnsEveryLastingKeyOnceWhileRecordsMove) { walk_under_churn(false); }
-TEST(Scanner, MissesNoneWhenEachCallGoesToAnotherServer) { walk_under_churn(true); }
+TEST(Scanner, MissesNoneWhenTheWalkChangesServer) { walk_under_churn(true); }
 
 TEST(Scanner, LooksOnlyAtKeysWithThePatternsPrefix) {
   store::Store store = ManualFeed().store[kRestChannel];
   change(store, Command::Kind::kSet, 0, 5000, 1);
-  const ScanResult result =
-      Scanner().scan(store, {.pattern = "a long shared prefix 0420[37]"}, ticks_of(store));
+  const ScanResult result = Scanner().scan(store, {.pattern = "a long shared prefix 0420[37]"});
   EXPECT_EQ(result.keys, (std::vector{key_of(4203), key_of(4207)}));
   EXPECT_EQ(result.cursor, 0);
-  EXPECT_EQ(Scanner().scan(store, {.cursor = 7, .count = 1}, ticks_of(store)).keys, std::vector{key_of(0)});
+  EXPECT_EQ(Scanner().scan(store, {.cursor = 8, .count = 1}).keys, std::vector{key_of(0)});
 }
 
 /// The record at the cursor goes, and a later key with the same short hash takes its slot.
@@ -95,73 +83,62 @@ void walk_past_a_twin(bool changes_server) {
   const std::optional<RecordId> slot = store.find(gone);
   Scanner first;
   Scanner second;
-  const std::uint64_t cursor = first.scan(store, {.count = 1}, ticks_of(store)).cursor;
+  const std::uint64_t cursor = first.scan(store, {.count = 1}).cursor;
   commit(Command::Kind::kDelete, gone);
   commit(Command::Kind::kSet, twin);
   ASSERT_EQ(store.find(twin), slot);
-  const ScanResult rest = (changes_server ? second : first).scan(store, {.cursor = cursor}, ticks_of(store));
+  const ScanResult rest = (changes_server ? second : first).scan(store, {.cursor = cursor});
   EXPECT_EQ(std::ranges::count(rest.keys, "c"), 1) << "a lasting key was missed";
 }
 
 TEST(Scanner, MissesNoneWhenAKeyWithTheSameHashTakesTheCursorsSlot) { walk_past_a_twin(false); }
 TEST(Scanner, MissesNoneWhenThatHappensAndTheWalkChangesServer) { walk_past_a_twin(true); }
 
-TEST(Scanner, GoesOnFromAnotherServersCursorOnlyIfItKnowsWhatTheSlotHeld) {
-  store::Store store = ManualFeed().store[kRestChannel];
-  change(store, Command::Kind::kSet, 0, 10, 1);
-  const std::uint64_t cursor = Scanner().scan(store, {.count = 4}, ticks_of(store)).cursor;
-  const auto resumes_at = [&](const store::Store& other, const store::VersionTicks& ticks) {
-    return Scanner().scan(other, {.cursor = cursor, .count = 1}, ticks).keys.at(0);
-  };
-  change(store, Command::Kind::kSet, 10, 20, 1);
-  EXPECT_EQ(resumes_at(store, ticks_of(store)), key_of(4));
-  EXPECT_EQ(resumes_at(store, ticks_of(store, 1h, 1)), key_of(0)) << "the tick's start was not seen";
-  auto saved = std::make_shared<store::Page>(*store.page(0));
-  saved->key_tags = {};
-  saved->filled_at = {};
-  EXPECT_EQ(resumes_at(store::Store{store.schema(), store.version(), {saved}}, ticks_of(store)), key_of(0))
-      << "from a later checkpoint";
-  for (const auto& [age, key] : {std::pair(18h, 4U), {20h, 0U}, {1000h, 0U}}) {
-    store::VersionTicks ticks = ticks_of(store);
-    ticks.note(store.version() + 1, FeedTime(1h + age));
-    EXPECT_EQ(resumes_at(store, ticks), key_of(key)) << age.count();
-  }
-}
-
-TEST(Scanner, BelievesNoCursorOfAnotherLineage) {
+TEST(Scanner, BelievesNoCursorOfAnotherHistory) {
   store::Store before = ManualFeed().store[kRestChannel];
   store::Store restored = before;
   change(before, Command::Kind::kSet, 0, 10, 1);
   change(restored, Command::Kind::kSet, 2, 10, 1);
-  const std::uint64_t cursor = Scanner().scan(before, {.count = 4}, ticks_of(before)).cursor;
-  for (Duration later = 1s; later < 1000h; later *= 3)
-    EXPECT_EQ(Scanner().scan(restored, {.cursor = cursor}, ticks_of(restored, 1h + later)).keys.at(0),
-              key_of(2));
+  const std::uint64_t cursor = Scanner().scan(before, {.count = 4}).cursor;
+  EXPECT_EQ(Scanner().scan(restored, {.cursor = cursor}).keys.at(0), key_of(2));
 }
 
-TEST(Scanner, NorOneOfALineageWhoseClocksWereAhead) {
-  store::Store before = ManualFeed().store[kRestChannel];
-  store::Store restored = before;
-  change(before, Command::Kind::kSet, 0, 10, 1);
-  change(restored, Command::Kind::kSet, 2, 10, 1);
-  const std::uint64_t cursor = Scanner().scan(before, {.count = 4}, ticks_of(before)).cursor;
-  const std::string first = Scanner().scan(restored, {.cursor = cursor}, ticks_of(restored)).keys.at(0);
-  expect_failure("missed", [&] { EXPECT_LE(first, key_of(4)) << "keys are missed"; });
-}
-
-TEST(Scanner, TellsApartTwoRecordsThatHeldOneSlotInOneTick) {
+TEST(Scanner, StartsAgainAtACursorThatItHasForgotten) {
   store::Store store = ManualFeed().store[kRestChannel];
   change(store, Command::Kind::kSet, 0, 3, 1);
-  const store::VersionTicks ticks = ticks_of(store);
+  Scanner scanner;
+  const std::uint64_t cursor = scanner.scan(store, {.count = 1}).cursor;
+  EXPECT_EQ(static_cast<std::uint64_t>(static_cast<double>(cursor)), cursor);
+  for (int others = 1; others < 16'384; ++others) scanner.scan(store, {.count = 1});
+  EXPECT_EQ(scanner.scan(store, {.cursor = cursor}).keys.at(0), key_of(1));
+  scanner.scan(store, {.count = 1});
+  EXPECT_EQ(scanner.scan(store, {.cursor = cursor}).keys.at(0), key_of(0));
+}
+
+TEST(Scanner, RefusesAWalkThatGoesToAnotherServerAtEachCall) {
+  ManualFeed feed;
+  ListenerState shared{.feed = feed};
+  Session session(shared, [] {});
+  converse(feed, session, "HSET a bid 1\nHSET b bid 1\n");
+  std::uint64_t cursor = 0;
+  for (int calls = 0; calls < 8; ++calls)
+    cursor = Scanner().scan(feed.store, {.cursor = cursor, .count = 1}).cursor;
+  EXPECT_THAT(converse(feed, session, fmt::format("SCAN {}\n", cursor)),
+              testing::MatchesRegex("-ERR .* keep a SCAN on one server "));
+}
+
+TEST(Scanner, TellsApartTwoRecordsThatHeldOneSlot) {
+  store::Store store = ManualFeed().store[kRestChannel];
+  change(store, Command::Kind::kSet, 0, 3, 1);
   const std::optional<RecordId> slot = store.find(key_of(1));
   Scanner scanner;
-  const std::uint64_t cursor = scanner.scan(store, {.count = 1}, ticks).cursor;
+  const std::uint64_t cursor = scanner.scan(store, {.count = 1}).cursor;
   change(store, Command::Kind::kDelete, 1, 2, 1);
   change(store, Command::Kind::kSet, 3, 4, 1);
   ASSERT_EQ(store.find(key_of(3)), slot);
-  const std::uint64_t later = scanner.scan(store, {.count = 2}, ticks).cursor;
-  EXPECT_EQ(scanner.scan(store, {.cursor = cursor}, ticks).keys, (std::vector{key_of(2), key_of(3)}));
-  EXPECT_EQ(scanner.scan(store, {.cursor = later}, ticks).keys, std::vector{key_of(3)});
+  const std::uint64_t later = scanner.scan(store, {.count = 2}).cursor;
+  EXPECT_EQ(scanner.scan(store, {.cursor = cursor}).keys, (std::vector{key_of(2), key_of(3)}));
+  EXPECT_EQ(scanner.scan(store, {.cursor = later}).keys, std::vector{key_of(3)});
 }
 
 bool glob_matches(std::string_view pattern, std::string_view key) { return Glob(pattern).matches(key); }

@@ -34,15 +34,18 @@ Pipeline::Survey survey_for(Verb verb, Words words, const ListenerState& shared,
   }
   if (verb == Verb::kDbsize)
     return [](const store::ChannelStores& store) { return fmt::format(":{}\r\n", store.record_count()); };
-  return [&feed = shared.feed, scanner = shared.scanner,
-          request = parse_scan(words)](const store::ChannelStores& store) {
-    const ScanResult found = scanner->scan(store, request, feed.ticks());
+  return [scanner = shared.scanner, request = parse_scan(words)](const store::ChannelStores& store) {
     std::string text;
     RespWriter out(text);
-    out.array(2);
-    out.bulk(std::to_string(found.cursor));
-    out.array(found.keys.size());
-    for (const std::string& key : found.keys) out.bulk(key);
+    try {
+      const ScanResult found = scanner->scan(store, request);
+      out.array(2);
+      out.bulk(std::to_string(found.cursor));
+      out.array(found.keys.size());
+      for (const std::string& key : found.keys) out.bulk(key);
+    } catch (const InputError& error) {
+      out.error(fmt::format("ERR {}", error.what()));
+    }
     return text;
   };
 }
@@ -60,6 +63,7 @@ Session::~Session() { charge(0, 0); }
 
 void Session::receive(std::string_view bytes, Arrival arrival) {
   review_lapses();
+  transit_ = transit_of(arrival);
   arrival_ = arrival;
   if (outdated_ == 0) outdated_.reset();
   if (outdated_) *outdated_ -= std::min(*outdated_, bytes.size());
@@ -69,6 +73,14 @@ void Session::receive(std::string_view bytes, Arrival arrival) {
   catch_up_.forget();
   parser_.append(bytes);
   starved_ = false;
+}
+
+Duration Session::transit_of(const Arrival& arrival) const {
+  const Duration unproven = std::max(arrival.received - arrival.open_until, Duration::zero());
+  if (!transit_) return unproven;
+  // Nothing shows that a connection is open while its input waits here, but that wait is this server's doing.
+  const Duration pause = arrival_.more_waits ? Duration::zero() : arrival.received - arrival_.received;
+  return std::min(unproven, *transit_ + std::max(pause, Duration::zero()));
 }
 
 void Session::advance(std::size_t unsent) {
@@ -214,11 +226,8 @@ void Session::run(Words words) {
   }
   if (board_train(spec, words)) return;
   send_train();
-  // Client libraries send a bare PING by themselves, whatever has become of the publisher's source. What was
-  // sent to a paused machine arrives long after, so for that long it takes a round trip since the pause.
-  if (spec.verb == Verb::kPing && words.size() == 2 && is_named(words[1], "alive") &&
-      (arrival_.open_until >= shared_.feed.last_lapse() ||
-       arrival_.received > shared_.feed.stragglers_until())) {
+  // Client libraries send a bare PING by themselves, whatever has become of the publisher's source.
+  if (spec.verb == Verb::kPing && words.size() == 2 && is_named(words[1], "alive")) {
     if (transaction_) {
       transaction_->work.batch.alive = true;
     } else {
@@ -265,6 +274,7 @@ void Session::show_life() {
   ping.alive = true;
   ping.received = arrival_.received;
   ping.open_until = arrival_.open_until;
+  ping.transit = transit_.value();
   shared_.feed.show_life(std::move(ping));
 }
 
@@ -297,6 +307,7 @@ Work Session::dated(Work work) const {
   work.batch.received = arrival_.received;
   work.batch.open_until = arrival_.open_until;
   work.batch.round_trip = arrival_.round_trip;
+  work.batch.transit = transit_.value();
   if (!pipeline_.has_answered_write()) work.batch.opening = arrival_.opening;
   return work;
 }

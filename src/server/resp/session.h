@@ -57,6 +57,7 @@ class Session {
     CommandDigest digest;           ///< The same.
   };
 
+  [[nodiscard]] Duration transit_of(const Arrival& arrival) const;
   [[nodiscard]] std::size_t room() const;
   /// If the server has been out of touch, every write that waited meanwhile is refused, wherever it waited.
   void review_lapses();
@@ -99,6 +100,7 @@ class Session {
   bool starved_ = true;  ///< No whole command is left to run.
   bool ended_ = false;
   Arrival arrival_;
+  std::optional<Duration> transit_;  ///< Of the present input, as in a batch.
   /// The input being read has waited too long, as may this many more bytes.
   std::optional<std::size_t> outdated_;
   bool given_up_ = false;

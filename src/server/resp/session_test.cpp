@@ -25,11 +25,11 @@ struct Publishing : testing::Test {
 
 TEST(Reading, AReadThatFailsIsRefusedAndTheNextIsAnswered) {
   struct FailingFeed : ManualFeed {
-    [[nodiscard]] const store::VersionTicks& ticks() const override { throw std::bad_alloc(); }
+    [[nodiscard]] const loads::LoadState& loads() const override { throw std::bad_alloc(); }
   } feed;
   ListenerState shared{.feed = feed};
   Session session(shared, [] {});
-  EXPECT_THAT(converse(feed, session, "SCAN 0\nDBSIZE\n"),
+  EXPECT_THAT(converse(feed, session, "KESTREL.LOADS\nDBSIZE\n"),
               testing::AllOf(StartsWith("-TRYAGAIN"), EndsWith(" :0 ")));
 }
 

@@ -22,7 +22,6 @@ class ManualFeed : public FeedService {
   [[nodiscard]] std::uint64_t air_bits_per_second() const override { return 1'000'000; }
   [[nodiscard]] std::uint64_t lapses() const override { return lapse_count; }
   [[nodiscard]] Instant last_lapse() const override { return lapsed_at; }
-  [[nodiscard]] Instant stragglers_until() const override { return lapsed_at + std::chrono::seconds(3); }
   [[nodiscard]] publishers::Pace pace() const override { return recent_pace; }
   std::unique_ptr<PublishStream> open_stream(ClosedTest /*closed*/) override {
     return std::make_unique<Stream>(*this);
@@ -31,7 +30,6 @@ class ManualFeed : public FeedService {
     readers.push_back(std::move(reader));
   }
   [[nodiscard]] const loads::LoadState& loads() const override { return load_state; }
-  [[nodiscard]] const store::VersionTicks& ticks() const override { return no_ticks; }
   void show_life(Batch ping) override { pings.push_back(std::move(ping)); }
 
   /// Makes one version of the waiting batches. Any in `outcomes` meet those instead, oldest first.
@@ -82,7 +80,6 @@ class ManualFeed : public FeedService {
   bool starting = false;
   bool vouches = true;
   loads::LoadState load_state;
-  store::VersionTicks no_ticks;
 
  private:
   class Stream : public PublishStream {

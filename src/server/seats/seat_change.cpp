@@ -3,6 +3,12 @@
 #include <utility>
 
 namespace kestrel::seats {
+namespace {
+
+constexpr std::uint64_t kEncrypts = 1;
+constexpr std::uint64_t kTakesDayBack = 2;
+
+}  // namespace
 
 void write_grant(Writer& out, const Grant& grant, Seat before) {
   out.varint(grant.seat - before);
@@ -23,7 +29,8 @@ Bytes encode_seat_change(const SeatChange& change) {
   out.varint(change.master ? 1 : 0);
   if (change.master) out.raw(*change.master);
   out.raw(change.seed);
-  out.varint(change.encrypts ? 1 : 0);
+  out.varint((change.encrypts ? kEncrypts : 0) | (change.back_to ? kTakesDayBack : 0));
+  if (change.back_to) out.varint(*change.back_to);
   out.varint(change.key_rate);
   for (Seat before = 0; const Grant& grant : change.grants)
     write_grant(out, grant, std::exchange(before, grant.seat));
@@ -35,7 +42,9 @@ SeatChange decode_seat_change(ByteView bytes) {
   SeatChange change{.number = in.varint()};
   if (in.bounded(1) == 1) change.master = cipher::read_secret(in);
   change.seed = cipher::read_secret(in);
-  change.encrypts = in.bounded(1) == 1;
+  const std::uint64_t flags = in.bounded(kEncrypts | kTakesDayBack);
+  change.encrypts = (flags & kEncrypts) != 0;
+  if ((flags & kTakesDayBack) != 0) change.back_to = in.bounded<Day>();
   change.key_rate = in.bounded<std::uint32_t>(kMostKeyRate);
   if (change.key_rate == 0) throw FormatError("the keys have no air");
   for (Seat before = 0; !in.done(); before = change.grants.back().seat)

@@ -42,6 +42,8 @@ struct SeatChange {
   bool encrypts = false;
   std::uint32_t key_rate = kMostKeyRate;  ///< What the slowest carrier can spare.
   std::vector<Grant> grants;              ///< Those that differ, in the order of their seats.
+  /// The seats' day may go back as far as this. The operator has confirmed those that return by it.
+  std::optional<Day> back_to;
 };
 
 Bytes encode_seat_change(const SeatChange& change);

@@ -23,7 +23,7 @@ class SeatStep {
   SeatStep(SeatState& state, const Commit& commit, KeyOrders orders = {})
       : state_(state), commit_(commit), orders_(orders) {}
 
-  void take(const SeatChange& change, bool believes_clock = true) {
+  void take(const SeatChange& change) {
     if (change.number != state_.changes + 1 || (!state_.exists() && !change.master)) return;
     state_.seed = cipher::derive(state_.seed, "change", 0, change.seed);
     if (!state_.exists()) {
@@ -34,9 +34,10 @@ class SeatStep {
     state_.changes = change.number;
     state_.last_change = cipher::name_of(change.seed);
     state_.key_rate = change.key_rate;
-    // The operator has confirmed any seats that return by this.
-    if (!orders_.is_outdated && believes_clock) state_.sure_time = state_.untried_time = commit_.reading();
-    revise_rows(change.grants);
+    if (keeps_sure_time()) state_.sure_time = state_.untried_time = commit_.reading();
+    if (!orders_.doubts_time) back_to_ = change.back_to;
+    const bool goes_back = back_to_ && day() < state_.today;
+    if (revise_rows(change.grants) && goes_back) state_.stranding = {state_.revision};
     if (change.encrypts && !state_.is_encrypting()) state_.owes_key = true;
   }
 
@@ -82,6 +83,13 @@ class SeatStep {
 
  private:
   [[nodiscard]] Day day() const {
+    if (orders_.day_follows_clock) return day_by_sure_time();
+    return std::max(day_of(commit_.reading()), std::min(state_.today, back_to_.value_or(state_.today)));
+  }
+
+  [[nodiscard]] bool keeps_sure_time() const { return orders_.day_follows_clock && !orders_.is_outdated; }
+
+  [[nodiscard]] Day day_by_sure_time() const {
     const Day by_clock = day_of(std::max(commit_.reading(), state_.sure_time));
     // Only a clock that may be right shows that an earlier one was fast.
     const bool may_be_slow = orders_.doubts_time || commit_.reading() + kLongestWrongClock < state_.sure_time;
@@ -99,7 +107,7 @@ class SeatStep {
   }
 
   void pass_air(Duration span) {
-    if (!orders_.is_outdated) pass_sure_time(span);
+    if (keeps_sure_time()) pass_sure_time(span);
     if (state_.stranding) state_.stranding->aired += span;
     if (state_.stranding && state_.stranding->aired > kWeek) state_.stranding.reset();
     state_.week_age += span;
@@ -228,6 +236,7 @@ class SeatStep {
   SeatState& state_;
   const Commit& commit_;
   KeyOrders orders_;
+  std::optional<Day> back_to_;
 };
 
 }  // namespace
@@ -239,12 +248,11 @@ void SeatState::apply(const Commit& commit, ByteView change, Version furthest_he
 }
 
 SeatState first_seat_state(SeatChange change, FeedTime now, const SeatState& earlier) {
-  const bool is_behind = day_of(now) < earlier.today;
-  SeatState state{.today = is_behind ? earlier.today : 0, .sure_time = earlier.sure_time};
+  SeatState state{.today = earlier.today};
   const Commit commit{.time = now};
-  SeatStep step(state, commit, {.doubts_time = is_behind});
+  SeatStep step(state, commit);
   change.number = 1;
-  step.take(change, !is_behind);
+  step.take(change);
   step.pass_time(0);
   if (change.encrypts) step.use_first_coming();
   if (!change.grants.empty()) state.stranding = {1};

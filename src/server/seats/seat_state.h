@@ -57,6 +57,7 @@ struct KeyOrders {
   bool holds_key = false;    ///< No key comes into use at it.
   bool is_outdated = false;  ///< It must have the effect that it had in release 0.5.0.
   bool doubts_time = false;  ///< The servers' clocks do not bear its time out, so no seat returns by it.
+  bool day_follows_clock = false;  ///< It is of release 0.6.0 or earlier, where a clock took the day back.
 };
 
 /// It is cheap to copy.
@@ -70,7 +71,7 @@ struct SeatState {
   /// In the order of their seats. One that is cut off stays, so that the operator sees that its number is
   /// taken.
   std::shared_ptr<const std::vector<SeatRow>> table;
-  Day today = 0;
+  Day today = 0;  ///< It goes on with the clock, and back only by a change.
   Week week;
   Week next_week;
   std::optional<Renewal> renewal;
@@ -84,9 +85,9 @@ struct SeatState {
 
   std::optional<Stranding> stranding;
 
-  /// The seats' day is never before this. It is the clock at the last change, or as it has stood for a day on
-  /// air, and the air since. So a slow clock revives no seat, and a fast one that is soon set ends none for
-  /// good.
+  /// Only entries of release 0.6.0 use these three, and must have the effect that they had then. Their day
+  /// is never before this: the clock at the last change, or as it has stood for a day on air, and the air
+  /// since.
   FeedTime sure_time;
   FeedTime untried_time;  ///< What will be sure after that day.
   Duration untried_age{};

@@ -50,12 +50,18 @@ class Seats : public testing::Test {
     const bool is_renewing =
         state_.renewal && !state_.coming.empty() && state_.coming.front().key.week == state_.renewal->week;
     state_.apply(commit_, change, heard_,
-                 {.holds_key = is_renewing && !hears_renewal_, .doubts_time = doubts_time_});
+                 {.holds_key = is_renewing && !hears_renewal_,
+                  .doubts_time = doubts_time_,
+                  .day_follows_clock = day_follows_clock_});
     if (state_.revision != before) sender_->follow(state_);
   }
 
   void grant(std::vector<Grant> grants) {
     commit(encode_seat_change({.number = state_.changes + 1, .grants = std::move(grants)}));
+  }
+
+  void confirm_returns() {
+    commit(encode_seat_change({.number = state_.changes + 1, .back_to = day_of(commit_.time)}));
   }
 
   Dish& install(Seat seat) {
@@ -135,6 +141,7 @@ class Seats : public testing::Test {
   bool on_air_ = true;
   bool hears_renewal_ = true;
   bool doubts_time_ = false;
+  bool day_follows_clock_ = false;
   Version heard_ = 0;
   std::unique_ptr<AirCipher> sender_;
   std::map<Seat, Dish> dishes_;
@@ -207,7 +214,7 @@ TEST_F(Seats, StayCutOffWhenTheirBarEnds) {
   EXPECT_EQ(Carousel::of_key(state_, state_.current.value()).size(), 1U);
 }
 
-TEST_F(Seats, EndWithTheirLastDayAndReturnIfTheClockWasWrong) {
+TEST_F(Seats, EndWithTheirLastDayAndReturnOnceTheOperatorConfirmsThatTheClockWasWrong) {
   grant({{1, kBoth, state_.today + 1}});
   install(1);
   skip(47h);
@@ -219,6 +226,9 @@ TEST_F(Seats, EndWithTheirLastDayAndReturnIfTheClockWasWrong) {
   run(24s);
   EXPECT_EQ(could_read(1), kNone);
   commit_.time -= 1000h;
+  run(3s);
+  EXPECT_EQ(could_read(1), kNone);
+  confirm_returns();
   run(3s);
   EXPECT_EQ(reads(1), kBoth);
 }
@@ -240,6 +250,7 @@ TEST_F(Seats, ThatAFastClockHasEndedAllHaveTheirTurnWithinTwoMinutesOfItsSetting
     commit_.time += jump;
     commit();
   }
+  confirm_returns();
   ASSERT_TRUE(state_.stranding);
   expect_failure("longer", [&] { EXPECT_LE(turn_of_all_seats(state_), 2min) << "publishing waits longer"; });
 }
@@ -276,14 +287,43 @@ TEST_F(EndedSeat, NorByTheClockOfTheServerThatRestores) {
   EXPECT_FALSE(returns_after(2000h));
 }
 
-TEST_F(EndedSeat, NorByClocksThatAllGoBackIntoTheOutage) {
-  expect_failure("returns", [&] { EXPECT_FALSE(returns_after(990h)) << "it returns"; });
+TEST_F(EndedSeat, NorByClocksThatAllGoBackIntoTheOutage) { EXPECT_FALSE(returns_after(990h)); }
+
+TEST_F(EndedSeat, NorByAChangeThatConfirmsNoReturnOrThatComesInDoubt) {
+  commit_.time -= 990h;
+  grant({{2, kBoth}});
+  EXPECT_EQ(state_.package_of(1), kNone);
+  doubts_time_ = true;
+  confirm_returns();
+  EXPECT_EQ(state_.package_of(1), kNone);
+}
+
+TEST_F(EndedSeat, NorByAClockThatIsBehindTheDayThatWasConfirmed) {
+  const Day confirmed = state_.today - 1;
+  commit_.time -= 990h;
+  commit(encode_seat_change({.number = state_.changes + 1, .back_to = confirmed}));
+  EXPECT_EQ(state_.today, confirmed);
+}
+
+TEST_F(Seats, FollowTheClockBackToTheirSureTimeAtTheEntriesOfTheReleaseBefore) {
+  day_follows_clock_ = true;
+  const Day first = state_.today;
+  grant({{1, kBoth, first + 1}});
+  const auto day_after = [&](Duration jump) {
+    commit_.time += jump;
+    commit();
+    return state_.today - first;
+  };
+  EXPECT_EQ(day_after(960h), 40U);
+  EXPECT_EQ(day_after(-1200h), 40U);
+  EXPECT_EQ(day_after(240h), 0U);
+  EXPECT_TRUE(state_.stranding);
 }
 
 TEST_F(Seats, TakeNoStepAndNoRenewalAtTheEntriesOfAnEarlierRelease) {
   for (const ChannelSet package : {kBoth, kNone})
     state_.apply(commit_, encode_seat_change({.number = state_.changes + 1, .grants = {{1, package}}}), 0,
-                 {.is_outdated = true});
+                 {.is_outdated = true, .day_follows_clock = true});
   EXPECT_EQ(state_.week.step, 0U);
   EXPECT_FALSE(state_.renewal);
   commit();

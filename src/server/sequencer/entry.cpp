@@ -218,7 +218,7 @@ Entry decode_entry(ByteView bytes) {
     throw FormatError("a log entry has format " + std::to_string(format) +
                       ", and this release reads formats up to " + std::to_string(kEntryFormat));
   }
-  Entry entry{.is_outdated = format < 7};
+  Entry entry{.is_outdated = format < 7, .day_follows_clock = format < 8};
   entry.lineage = in.varint();
   entry.epoch = in.bounded<Epoch>();
   entry.broadcaster = in.text();

@@ -67,6 +67,7 @@ struct Entry {
   bool doubts_time = false;  ///< The servers' clocks do not bear its time out.
   bool is_outdated =
       false;  ///< A release before 0.6.0 wrote it, and it must have the effect that it had then.
+  bool day_follows_clock = false;  ///< The same for the seats' day, and a release before 0.7.0.
 
   /// The version as one channel airs it.
   [[nodiscard]] Commit commit_of(ChannelIndex channel) const;

@@ -30,7 +30,7 @@ Entry sample_entry() {
                    {UINT64_MAX, 1, {}, encode_receipt(read)}},
       .controls = Controls{.key_serial = 4,
                            .clocks = {5s, FeedTime(6s), FeedTime(7s), {{"s2", ClockStanding::kExcused}}}},
-      .signs_of_life = {{5, {true, FeedTime(3ms)}}, {6, {}}},
+      .signs_of_life = {{5, {true, FeedTime(3ms), 2s}}, {6, {}}},
       .loads = {loads::UnfinishedLoads{{"day", "files", "roll", LoadScope("A", "B", {}), 2, FeedTime(8s)}},
                 {.keys = {{{7, 8}, {1, UINT64_MAX}}},
                  .retired = {{{9}, {2}}},
@@ -80,7 +80,7 @@ TEST(Entry, OfFormatOneChangesNoControl) {
   bytes.front() = 1;
   bytes.erase(bytes.begin() + 11);  // It did not say what had aired again.
   bytes.resize(bytes.size() - 6);
-  entry.is_outdated = true;
+  entry.is_outdated = entry.day_follows_clock = true;
   EXPECT_EQ(decode_entry(bytes), entry);
 }
 

@@ -5,7 +5,7 @@
 
 namespace kestrel::sequencer {
 
-inline constexpr std::uint8_t kEntryFormat = 7;
+inline constexpr std::uint8_t kEntryFormat = 8;
 inline constexpr std::uint8_t kServerStateFormat = 6;
 
 }  // namespace kestrel::sequencer

@@ -10,7 +10,7 @@ void ServerState::apply(const Entry& entry) {
   if (entry.silent_publishers) silent_publishers = *entry.silent_publishers;
   if (entry.controls) controls = *entry.controls;
   seats.apply(entry.commit, entry.seat_change, furthest_heard(entry.watermarks()),
-              {entry.holds_key, entry.is_outdated, entry.doubts_time});
+              {entry.holds_key, entry.is_outdated, entry.doubts_time, entry.day_follows_clock});
   for (const Outcome& outcome : entry.outcomes) {
     if (outcome.remember) retries.remember(*outcome.remember, outcome.receipt);
   }

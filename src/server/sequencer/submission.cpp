@@ -38,6 +38,7 @@ void write_batch(Writer& out, const Batch& batch) {
   write_instant(out, batch.received);
   write_instant(out, batch.open_until);
   out.varint(batch.round_trip.count());
+  out.varint(batch.transit.count());
   out.varint(batch.credential);
   out.varint(batch.rights);
   out.text(batch.utc_offset);
@@ -67,6 +68,7 @@ Batch read_batch(Reader& in) {
   batch.received = read_instant(in);
   batch.open_until = read_instant(in);
   batch.round_trip = Duration(in.bounded(Duration(std::chrono::hours(1)).count()));
+  batch.transit = Duration(in.bounded(INT64_MAX));
   batch.credential = in.varint();
   batch.rights = in.varint();
   batch.utc_offset = in.text();

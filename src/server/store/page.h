@@ -20,8 +20,6 @@ struct Page {
   std::vector<Version> changed_at;
   /// By slot: one byte of the key's hash, or 0 if the slot is empty. The store keeps it.
   std::array<std::uint8_t, kSlotsPerPage> key_tags{};
-  /// By slot: the version that last listed a record in it. It is not saved, and ends where none is known.
-  std::vector<Version> filled_at;
 
   /// One more than the highest slot in use, which is the length of every column.
   [[nodiscard]] std::size_t slot_count() const { return columns[kKeyField]->size(); }

@@ -45,9 +45,6 @@ class Store {
   /// Empty if the slot is.
   [[nodiscard]] Row row(RecordId id) const;
 
-  /// Whether the slot is known to have held its present record in every version since `version`.
-  [[nodiscard]] bool held_since(RecordId id, Version version) const;
-
   /// Moves to the next version. Changes that do not fit this one are a FormatError, and ruin the store.
   /// The result takes over the memory of `spent`.
   Replaced apply(const Changes& changes, const ForEach& for_each = nullptr, Replaced spent = {});
@@ -71,7 +68,6 @@ class Store {
   std::shared_ptr<const Schema> schema_;
   std::vector<GroupIndex> group_by_field_;
   Version version_ = 0;
-  Version first_version_ = 0;  ///< The one that it was made from.
   std::size_t record_count_ = 0;
   std::vector<std::shared_ptr<Page>> pages_;
   std::shared_ptr<const Directory> directory_;

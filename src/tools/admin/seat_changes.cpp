@@ -43,7 +43,7 @@ void require_confirmed_returns(const seats::SeatState& state, std::span<const se
   constexpr std::size_t kMostNamed = 10;
   std::vector<seats::Seat> returning;
   for (const seats::SeatRow& row : state.rows()) {
-    // Any change has the seats believe the clock again.
+    // A list takes the seats' day back to the clock's.
     const bool ended_by_a_later_date = row.grant.last_day < state.today &&
                                        row.grant.last_day >= seats::day_of(state.heard_at) &&
                                        state.heard != 0;

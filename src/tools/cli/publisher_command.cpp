@@ -56,10 +56,13 @@ struct PublisherTerms {
 
   void apply(publishers::Publisher& publisher) const {
     publishers::Rights& rights = publisher.rights;
+    const publishers::Rights before = rights;
     if (all_keys || !key_prefixes.empty()) rights.key_prefixes = key_prefixes;
     if (all_fields || !fields.empty()) rights.fields = fields;
     rights.may_list = may_list.value_or(rights.may_list);
     rights = publishers::sorted(std::move(rights));
+    // They were named for what it had lost by then.
+    if (rights.key_prefixes != before.key_prefixes || rights.fields != before.fields) publisher.heirs.clear();
     if (!deadline_ms && !default_deadline && !occasional) return;
     publisher.occasional = occasional;
     publisher.silence_deadline.reset();
@@ -90,6 +93,7 @@ struct PublisherCommand {
   std::filesystem::path config_file;
   std::string name;
   std::string new_name;
+  std::vector<std::string> heirs;
   PublisherTerms terms;
   std::filesystem::path credential_file;
   std::filesystem::path out_file;
@@ -107,6 +111,9 @@ struct PublisherCommand {
     CLI::App& set = declare_change("set", "Change a publisher's rights, deadline or name");
     terms.declare(set);
     set.add_option("--rename", new_name, "Its new name")->check(settings::fault_in_name);
+    set.add_option("--heirs", heirs, "Those that keep up the values which it may no longer write")
+        ->delimiter(',')
+        ->allow_extra_args(false);
 
     CLI::App& rotate = declare_change("rotate", "Give a publisher a new credential, and revoke its others");
     const auto [given, out] = declare_credential(rotate);
@@ -173,11 +180,12 @@ struct PublisherCommand {
       table.add(id, publisher, credential);
       publisher.credentials = {credential};
     });
-    fmt::print("Added {}", publisher_line(publisher));
+    fmt::print("Added {}", publisher_line(publisher, {}));
   }
 
   void set(const settings::ServerConfig& config) const {
     std::string line;
+    bool has_heirs = false;
     std::optional<PublisherId> id;
     const std::string& later_name = new_name.empty() ? name : new_name;
     admin::change_publishers(config, [&](PublisherTable& table) {
@@ -185,10 +193,18 @@ struct PublisherCommand {
       // It has its new name already if a second change came just after this one.
       const std::string present_name = id && table.rows.contains(*id) ? table.rows.at(*id).name : name;
       terms.apply(table.named(present_name));
+      if (!heirs.empty()) table.name_heirs(present_name, heirs);
       table.rename(present_name, later_name);
-      line = publisher_line(table.named(later_name));
+      line = publisher_line(table.named(later_name), table);
+      has_heirs = !table.named(later_name).heirs.empty();
     });
     fmt::print("{}", line);
+    if (!has_heirs && (!terms.key_prefixes.empty() || !terms.fields.empty())) {
+      fmt::print(
+          stderr,
+          "If it has written under wider rights, answers name it for what it may no longer write. Delist "
+          "that, or say who keeps it up with --heirs.\n");
+    }
   }
 
   void rotate(const settings::ServerConfig& config) const {

@@ -97,6 +97,7 @@ struct Seats {
             difference.losing, difference.entitled_before));
       }
       change.grants = difference.grants;
+      if (present.heard != 0) change.back_to = seats::day_of(present.heard_at);
     });
     fmt::print("The list has {} seats. {} gain channels, and {} lose some.\n", wanted.size(),
                difference.gaining, difference.losing);
