@@ -89,6 +89,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [holdings-accounting](holdings-accounting.md) | Call a total complete only when every row is explained. 21 of 22 misleading files had passed as complete. | By holdings-by-layout |
 | [holdings-doubts](holdings-doubts.md) | What the reader does not understand is a doubt, unless the file's figures bear the reading out. | By holdings-by-layout |
 | [holdings-by-layout](holdings-by-layout.md) | A complete total follows from the standard format or a confirmed layout. The reader knows no words, and a separate proposer guesses. | |
+| [choices-by-portfolio](choices-by-portfolio.md) | Save the whole layout for one portfolio, which its owner can name, and share only what columns and titles mean. | |
 | [shared-terminal](shared-terminal.md) | Attach programs to one terminal, and keep their watches in shared memory. A new program answers in 6 ms, and a watch in 1 to 28 µs. | |
 
 ## The servers
