@@ -6,8 +6,8 @@
 namespace kestrel::core {
 namespace {
 
-/// The rest of a longer wait for pages is an outage or a fade, and no part of a turn.
-constexpr Duration kLongestLullInPages = std::chrono::seconds(1);
+/// The rest of a longer wait for a block is an outage or a fade, and no part of a turn.
+constexpr Duration kLongestLullInAir = std::chrono::seconds(1);
 constexpr double kMostLacking = 0.01;
 
 }  // namespace
@@ -18,14 +18,15 @@ void ReloadWatch::observe(Version skipped, const wire::ReceiverCounters& counter
   Turn next{skipped, counters.bulk_bytes, counters.bulk_bytes_lost};
   if (skipped != turn_.skipped) {
     turn_ = next;
-    last_bytes_ = now;
+    last_block_ = now;
   }
-  if (std::exchange(bytes_, counters.bulk_bytes) == counters.bulk_bytes) return;
-  turn_.heard_for += std::min(now - std::exchange(last_bytes_, now), kLongestLullInPages);
+  if (std::exchange(blocks_, counters.blocks) == counters.blocks) return;
+  turn_.heard_for += std::min(now - std::exchange(last_block_, now), kLongestLullInAir);
   const auto has_turned = [&](const wire::DiskPlan& disk) { return disk.period < turn_.heard_for; };
-  if (!std::ranges::all_of(beacon.disks, has_turned)) return;
+  const std::int64_t bytes = next.bytes_before - turn_.bytes_before;
+  if ((bytes == 0 && beacon.record_count > 0) || !std::ranges::all_of(beacon.disks, has_turned)) return;
   const double lost = static_cast<double>(next.lost_before - turn_.lost_before) /
-                      static_cast<double>(next.bytes_before - turn_.bytes_before);
+                      static_cast<double>(std::max<std::int64_t>(bytes, 1));
   // Whatever takes most of them, as a filter does, may take the same ones in every turn.
   next.lacking = turn_.lacking * (lost < 0.5 ? lost : 1);
   if (next.lacking <= kMostLacking) made_up_for_ = skipped;

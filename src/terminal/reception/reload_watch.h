@@ -25,8 +25,8 @@ class ReloadWatch {
 
   Turn turn_;
   Version made_up_for_ = 0;
-  std::int64_t bytes_ = 0;
-  Instant last_bytes_;
+  std::uint64_t blocks_ = 0;
+  Instant last_block_;
 };
 
 }  // namespace kestrel::core
