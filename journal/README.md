@@ -129,6 +129,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [plan](plan.md) | Size a feed by running the real broadcaster on its file. The forecasts came within about a tenth of the grid's medians. | |
 | [feed-health](feed-health.md) | Judge health in one function, so that every page, metric and command agrees. | |
 | [failing-destinations](failing-destinations.md) | Withhold the monitors' group when no relay can be reached, and hand over to a server whose probes pass. Of 60 acknowledged writes, 60 had missed the relay, and now none does. | |
+| [evidence-of-delivery](evidence-of-delivery.md) | Let witnesses and relays vouch only for the stretch that they had whole, and wait for repair or the pages after an outage. Writes that had been 20 to 53 s late behind a destination are now acknowledged only once they can be read there. | |
 | [choosing-an-uplink](choosing-an-uplink.md) | Move the air when the same monitors hear another uplink's probes better, and ask witnesses whether they can read. The air leaves the rain in 1.5 s, from 70. | |
 | [revocation](revocation.md) | Commit revocations, so that old settings cannot revive a credential. | [publishers-in-the-log](publishers-in-the-log.md) |
 | [publishers-in-the-log](publishers-in-the-log.md) | Keep publishers in the log, change them by a command, and count silence from committed entries alone. | |

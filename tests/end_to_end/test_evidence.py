@@ -18,10 +18,12 @@ from test_cut_link import ip, machines  # noqa: F401
 from test_failing_destinations import router, volumes  # noqa: F401
 from test_known_faults import known_fault
 from test_links import set_air, terminal_file
+from test_seats import seats, write_list
 
 CHANNELS = "--channel", "options=K01", "--channel", "futures=K02"
 NEAR, FAR, DESK = "127.0.0.1:9101", "127.0.0.1:9102", "127.0.0.1:9103"
 SITE_GROUP, OTHER_GROUP = "239.254.1.1:9104", "239.253.1.1:9106"
+CHANNEL_BYTE = "@th,104,8"  # Of a packet of the air, as nft names it.
 
 
 def write(feed, key="K0001"):
@@ -291,6 +293,76 @@ def test_a_witness_vouches_for_no_write_of_which_it_lacks_a_group(make_feed, tmp
         with dropping("udp dport 9103 ip length > 1400"):
             assert write_much(feed) is None
             assert refuses(feed, "has missed reports")
+            assert refuses(feed, "no destination that serves terminals carries the air")
+        assert arrives(feed, desk)
+
+
+def test_a_relay_does_not_vouch_for_the_start_of_a_loss(make_feed):
+    feed = make_feed(start=False)
+    set_air(feed, f'destinations = ["{NEAR}"]')
+    with relay(NEAR, "--to", SITE_GROUP, "--interface", "lo"):
+        feed.start()
+        wait_until(lambda: write_much(feed), "an acknowledgement")
+        with dropping("udp dport 9101 ip length > 1400"):
+            assert write_much(feed) is None
+
+
+@pytest.mark.parametrize("way", ["to the only relay", "to one of two", "to a further relay"])
+def test_a_filter_before_a_relay_stops_the_channel_that_it_drops(make_feed, tmp_path, way):
+    feed = make_feed(
+        *CHANNELS, "--channel", "tiny=K0300", "--cap", "tiny=200000", rate=4_000_000, start=False
+    )
+    destinations = {"to the only relay": [FAR], "to one of two": [NEAR, FAR], "to a further relay": [NEAR]}[
+        way
+    ]
+    set_air(feed, f"destinations = {destinations}")
+    onward = ("--to", OTHER_GROUP, "--interface", "lo") if FAR in destinations else ("--to", FAR)
+    with desk_on(SITE_GROUP, feed, tmp_path) as desk, relay(NEAR, *onward):
+        with relay(FAR, "--to", SITE_GROUP, "--interface", "lo"):
+            assert arrives(feed.start(), desk, "K0300")
+            with dropping(f"udp dport 9102 {CHANNEL_BYTE} 3"):
+                assert write(feed, "K0300") is None
+                assert arrives(feed, desk, "K0100")
+            assert arrives(feed, desk, "K0300")
+
+
+def test_a_filter_before_a_relay_that_drops_the_keys_stops_publishing(make_feed):
+    feed = make_feed(*CHANNELS, "--encrypted", start=False)
+    set_air(feed, f'destinations = ["{NEAR}"]')
+    with relay(NEAR, "--to", SITE_GROUP, "--interface", "lo"):
+        feed.start()
+        with dropping(f"udp dport 9101 {CHANNEL_BYTE} 16"):
+            assert refuses(feed, "no destination that serves terminals carries the air")
+        wait_until(lambda: write(feed), "publishing to resume")
+
+
+def test_a_relay_that_returns_after_repairs_window_waits_for_the_pages(make_feed, tmp_path):
+    feed = make_feed(start=False)
+    set_air(feed, f'destinations = ["{NEAR}", "{FAR}"]', "repair_window_s = 2")
+    to_site = "--to", SITE_GROUP, "--interface", "lo"
+    with desk_on(SITE_GROUP, feed, tmp_path) as desk, relay(FAR, "--to", OTHER_GROUP, "--interface", "lo"):
+        with relay(NEAR, *to_site):
+            assert arrives(feed.start(), desk)
+        missed = feed.servers[0].status()["version"] + 200
+        wait_until(lambda: feed.servers[0].status()["heard"] > missed, "a long outage")
+        with relay(NEAR, *to_site):
+            assert arrives(feed, desk)
+            assert feed.servers[0].status()["given_up"] > missed
+
+
+def test_a_witness_with_no_seat_does_not_block_the_commands_that_give_it_one(make_feed, tmp_path):
+    feed = make_feed("--encrypted", servers=3, start=False)
+    set_air(feed, f'destinations = ["{DESK}"]')
+    (tmp_path / "1").mkdir()
+    desk = desk_on(DESK, feed, tmp_path / "1")
+    add_witness(feed, desk, f'behind = "{DESK}"\n')
+    with desk:
+        for server in feed.servers:
+            server.start()
+        assert refuses(feed, "no witness behind it hears")
+        seats(feed, "apply", write_list(tmp_path, {1: "*"}))
+        seats(feed, "issue", 1, "--out", tmp_path)
+    with desk:
         assert arrives(feed, desk)
 
 

@@ -67,6 +67,7 @@ void check_destinations(const std::vector<Report>& reports, const Report* broadc
         address));
     if (failing.contains(address)) continue;
     problems.back() +=
+        " Check its witnesses, and that nothing on the way to a relay drops a channel or the keys."
         " If it is meant to carry only what its witnesses read, list it in `unwatched` instead, and restart.";
   }
   if (broadcaster->value("/air/group_withheld"_json_pointer, false))

@@ -12,9 +12,10 @@ void HeardVersions::note(const ByChannel<Version>& heard, Instant now) {
   while (notes_.size() > 1 && now - notes_[1].first > kOnAirDeadline) notes_.pop_front();
 }
 
-ByChannel<Version> HeardVersions::by(Instant time) const {
+const ByChannel<Version>& HeardVersions::by(Instant time) const {
+  static constexpr ByChannel<Version> kNone{};
   const auto later = std::ranges::upper_bound(notes_, time, {}, [](const auto& note) { return note.first; });
-  return later == notes_.begin() ? ByChannel<Version>() : std::prev(later)->second;
+  return later == notes_.begin() ? kNone : std::prev(later)->second;
 }
 
 void Deliveries::applied(Lineage lineage, Version version, bool has_receipts) {
@@ -22,7 +23,9 @@ void Deliveries::applied(Lineage lineage, Version version, bool has_receipts) {
   if (std::exchange(lineage_, lineage) != lineage) {
     last_with_receipts_ = 0;
     heard_ = {};
-    delivered_ = {};
+    before_first_ = version - 1;
+    rows_.clear();
+    skipped_ = delivered_ = {};
     history_ = {};
   }
   if (has_receipts) last_with_receipts_ = version;
@@ -34,13 +37,42 @@ void Deliveries::heard(Lineage lineage, const sequencer::Watermarks& watermarks)
   for (const ChannelIndex channel : ChannelSet::every()) heard_[channel].merge(watermarks[channel]);
 }
 
-std::optional<std::pair<Lineage, sequencer::Watermarks>> Deliveries::review(const Vouch& vouch, Instant now) {
+std::optional<std::pair<Lineage, sequencer::Watermarks>> Deliveries::review(
+    const Vouch& vouch, const ByChannel<RepairReach>& repair, Instant now) {
   const std::scoped_lock lock(mutex_);
   ByChannel<Version> versions;
   std::ranges::transform(heard_, versions.begin(), &sequencer::DeliveryWatermark::heard);
   history_.note(versions, now);
-  if (!raise(vouch(lineage_, history_))) return std::nullopt;
-  return std::pair(lineage_, heard_);
+  const std::vector<Evidence> evidence = vouch(lineage_, history_);
+  rows_.resize(evidence.size());
+  for (const ChannelIndex channel : ChannelSet::every()) {
+    Version by_one = 0;
+    Version by_all = UINT64_MAX;
+    for (std::size_t index = 0; index < evidence.size(); ++index) {
+      const Evidence::Stretch stretch = evidence[index].channels[channel];
+      by_one = std::max(by_one, stretch.through);
+      if (!evidence[index].needed.has(channel)) continue;
+      advance(rows_[index][channel], stretch, repair[channel], channel);
+      by_all = std::min(by_all, rows_[index][channel].vouched);
+    }
+    versions[channel] = awaits_pages(channel) ? 0 : std::min(by_all, by_one);
+  }
+  return raise(versions) ? std::optional(std::pair(lineage_, heard_)) : std::nullopt;
+}
+
+/// No replay brings what the monitors have heard, so only repair or the pages make up for missing that.
+void Deliveries::advance(Row& row, Evidence::Stretch stretch, RepairReach repair, ChannelIndex channel) {
+  row.last_missed = std::max(row.last_missed, stretch.after);
+  if (stretch.through <= row.last_missed) return;
+  const Version had = std::max({row.vouched, delivered_[channel], before_first_});
+  const Version missed = row.last_missed - std::min(row.last_missed, had);
+  const double mended = static_cast<double>(stretch.through - row.last_missed) * repair.speed;
+  if (missed > repair.most_missed) {
+    skipped_[channel] = std::max(skipped_[channel], stretch.through);
+  } else if (mended < static_cast<double>(missed)) {
+    return;
+  }
+  row.vouched = std::max(row.vouched, stretch.through);
 }
 
 void Deliveries::merge(Lineage lineage, const ByChannel<Version>& delivered) {
@@ -61,6 +93,16 @@ bool Deliveries::raise(const ByChannel<Version>& delivered) {
 ByChannel<Version> Deliveries::delivered(Lineage lineage) const {
   const std::scoped_lock lock(mutex_);
   return lineage == lineage_ ? delivered_ : ByChannel<Version>();
+}
+
+std::optional<sequencer::Watermarks> Deliveries::beyond_repair(Lineage lineage) const {
+  const std::scoped_lock lock(mutex_);
+  sequencer::Watermarks lost;
+  for (const ChannelIndex channel : lineage == lineage_ ? ChannelSet::every() : ChannelSet()) {
+    if (awaits_pages(channel) && skipped_[channel] > heard_[channel].given_up)
+      lost[channel] = {skipped_[channel], skipped_[channel]};
+  }
+  return sequencer::furthest_heard(lost) > 0 ? std::optional(lost) : std::nullopt;
 }
 
 Version Deliveries::last_with_receipts() const {

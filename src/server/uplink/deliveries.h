@@ -5,6 +5,7 @@
 #include <functional>
 #include <mutex>
 #include <optional>
+#include <vector>
 
 #include "server/sequencer/delivery_watermark.h"
 
@@ -16,30 +17,63 @@ class HeardVersions {
  public:
   void note(const ByChannel<Version>& heard, Instant now);
   /// Zeros if that is too long ago.
-  [[nodiscard]] ByChannel<Version> by(Instant time) const;
+  [[nodiscard]] const ByChannel<Version>& by(Instant time) const;
 
  private:
   std::deque<std::pair<Instant, ByChannel<Version>>> notes_;
 };
 
+/// What one destination is known to have carried.
+struct Evidence {
+  /// It has had every report after the one version, up to the other.
+  struct Stretch {
+    Version after = 0;
+    Version through = 0;
+  };
+
+  ByChannel<Stretch> channels;
+  ChannelSet needed;  ///< Nothing on these is acknowledged without it.
+};
+
+/// What a channel's repair does for the terminals that have missed some versions in a row.
+struct RepairReach {
+  Version most_missed = 0;
+  double speed = 1;  ///< It mends so many of them for each later version that they hear.
+};
+
 /// Safe to call from any thread.
 class Deliveries {
  public:
-  using Vouch = std::function<ByChannel<Version>(Lineage, const HeardVersions&)>;
+  using Vouch = std::function<std::vector<Evidence>(Lineage, const HeardVersions&)>;
 
   /// Call for each entry. What is told of another lineage than the last entry's is ignored.
   void applied(Lineage lineage, Version version, bool has_receipts);
   void heard(Lineage lineage, const sequencer::Watermarks& watermarks);
   /// Takes this server's own evidence. If a receipt may have waited for it, gives what has been heard.
-  std::optional<std::pair<Lineage, sequencer::Watermarks>> review(const Vouch& vouch, Instant now);
+  std::optional<std::pair<Lineage, sequencer::Watermarks>> review(const Vouch& vouch,
+                                                                  const ByChannel<RepairReach>& repair,
+                                                                  Instant now);
   /// Takes another server's word.
   void merge(Lineage lineage, const ByChannel<Version>& delivered);
 
   /// Zeros for another lineage.
   [[nodiscard]] ByChannel<Version> delivered(Lineage lineage) const;
+  /// The reports that a destination has lost beyond repair, though the monitors heard them. They must be
+  /// given up, and nothing more is delivered on their channel until its pages have aired again.
+  [[nodiscard]] std::optional<sequencer::Watermarks> beyond_repair(Lineage lineage) const;
   [[nodiscard]] Version last_with_receipts() const;
 
  private:
+  /// One destination's progress on one channel.
+  struct Row {
+    Version vouched = 0;
+    Version last_missed = 0;
+  };
+
+  void advance(Row& row, Evidence::Stretch stretch, RepairReach repair, ChannelIndex channel);
+  [[nodiscard]] bool awaits_pages(ChannelIndex channel) const {
+    return skipped_[channel] > std::max(heard_[channel].reaired, delivered_[channel]);
+  }
   bool raise(const ByChannel<Version>& delivered);
 
   mutable std::mutex mutex_;
@@ -47,6 +81,9 @@ class Deliveries {
   Version last_with_receipts_ = 0;
   sequencer::Watermarks heard_;
   HeardVersions history_;
+  Version before_first_ = 0;  ///< The version before the first that this server applied in the lineage.
+  std::vector<ByChannel<Row>> rows_;  ///< By destination.
+  ByChannel<Version> skipped_{};
   ByChannel<Version> delivered_{};
 };
 

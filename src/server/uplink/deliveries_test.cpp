@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "expected_failure.h"
 #include "server/uplink/witness_doubt.h"
 
 namespace kestrel::uplink {
@@ -9,14 +10,77 @@ namespace {
 
 TEST(Deliveries, CoverOnlyWhatWasHeardByTheTimeThatIsVouchedFor) {
   const Instant first(std::chrono::hours(1));
-  const auto vouch = [&](Lineage, const HeardVersions& heard) { return heard.by(first); };
+  const auto vouch = [&](Lineage, const HeardVersions& heard) {
+    return std::vector{Evidence{{{{.through = heard.by(first)[0]}}}}};
+  };
   Deliveries deliveries;
   deliveries.applied(7, 20, true);
   deliveries.heard(7, {{{.heard = 10}}});
-  EXPECT_TRUE(deliveries.review(vouch, first));
+  EXPECT_TRUE(deliveries.review(vouch, {}, first));
   deliveries.heard(7, {{{.heard = 20}}});
-  EXPECT_FALSE(deliveries.review(vouch, first + std::chrono::seconds(1)));
+  EXPECT_FALSE(deliveries.review(vouch, {}, first + std::chrono::seconds(1)));
   EXPECT_EQ(deliveries.delivered(7)[0], 10);
+}
+
+/// The first has every version, and so have the monitors. Repair mends 100 versions, at half their pace.
+class TwoDestinations : public testing::Test {
+ protected:
+  TwoDestinations() { deliveries.applied(7, 1000, true); }
+
+  /// Takes the second's evidence, and gives the version that is then delivered.
+  Version vouch(Evidence::Stretch second) {
+    deliveries.heard(lineage, {{{.heard = second.through}}});
+    const auto both = [&](Lineage, const HeardVersions&) {
+      return std::vector{Evidence{{{{0, 9999}}}, ChannelSet::every()}, Evidence{{second}, second_needed}};
+    };
+    deliveries.review(both, {{{100, 0.5}}}, Instant());
+    return deliveries.delivered(lineage)[0];
+  }
+
+  Deliveries deliveries;
+  Lineage lineage = 7;
+  ChannelSet second_needed = ChannelSet::every();
+};
+
+TEST_F(TwoDestinations, AShortOutageIsVouchedForOnceRepairHasHadTimeToMendIt) {
+  EXPECT_EQ(vouch({999, 1010}), 1010);
+  EXPECT_EQ(vouch({1110, 1111}), 1010);
+  EXPECT_EQ(vouch({0, 1309}), 1010) << "the outage is forgotten with the time at which it ended";
+  EXPECT_EQ(vouch({0, 1310}), 1310);
+  EXPECT_FALSE(deliveries.beyond_repair(7));
+}
+
+TEST_F(TwoDestinations, ALongOutageIsVouchedForOnlyOnceThePagesHaveAiredAfterIt) {
+  vouch({999, 1010});
+  EXPECT_EQ(vouch({1500, 0}), 1010);
+  EXPECT_FALSE(deliveries.beyond_repair(7)) << "pages that air now would be lost too";
+  EXPECT_EQ(vouch({1600, 1601}), 1010);
+  EXPECT_EQ(deliveries.beyond_repair(7).value()[0].given_up, 1601);
+  EXPECT_EQ(vouch({0, 5000}), 1010);
+  deliveries.heard(7, {{{5000, 1601, 1601}}});
+  EXPECT_EQ(vouch({0, 5001}), 5001);
+}
+
+TEST_F(TwoDestinations, ASuccessorKnowsOfAnOutageByWhatWasDelivered) {
+  deliveries.merge(7, {2000});
+  EXPECT_EQ(vouch({2002, 2006}), 2006);
+  deliveries.merge(7, {3000});
+  EXPECT_EQ(vouch({3500, 3501}), 3000);
+  EXPECT_TRUE(deliveries.beyond_repair(7));
+}
+
+TEST_F(TwoDestinations, AStartOfAllTheServersDoesNotHideAnOutage) {
+  vouch({999, 1010});
+  deliveries.applied(++lineage, 2000, true);
+  expect_failure("beyond repair", [&] {
+    EXPECT_LE(vouch({2000, 2010}), 1010) << "it vouches beyond repair";
+  });
+}
+
+TEST_F(TwoDestinations, TheOutageOfAnOptionalOneStopsNothing) {
+  second_needed = {};
+  EXPECT_EQ(vouch({5000, 5001}), 9999);
+  EXPECT_FALSE(deliveries.beyond_repair(7));
 }
 
 TEST(Deliveries, OfOneLineageSayNothingOfAnother) {

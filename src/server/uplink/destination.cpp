@@ -62,7 +62,7 @@ void Destination::count_air(ChannelIndex channel, std::span<const Bytes> datagra
   if (refused == 0 && !(ChannelSet::every() - health.answers().channels()).has(channel)) {
     for (const Bytes& datagram : datagrams) health.sent_bytes(datagram.size());
   }
-  last_aired = now;
+  if (now - std::exchange(last_aired, now) > kTakeoverTimeout) broken_at.fill(now);
   health.carried_air(datagrams.size() - refused, refused, now);
   const bool are_keys =
       std::ranges::all_of(datagrams, [](ByteView each) { return wire::channel_of(each) == kKeysChannel; });
@@ -71,6 +71,10 @@ void Destination::count_air(ChannelIndex channel, std::span<const Bytes> datagra
   since = refused == datagrams.size() ? std::optional(since.value_or(now)) : std::nullopt;
   // Keys may air seldom, so it takes a second refusal to show that the first has lasted.
   if (are_keys) loses_keys = now - since.value_or(now) >= kLastingFailure;
+  const RelayAnswers& answers = health.answers();
+  const bool passes = answers.expected() ? answers.ever() && answers.channels().has(channel)
+                                         : !health.has_error(now) && !since;
+  if (!are_keys && (!passes || lacks_keys())) broken_at[channel] = now;
 }
 
 bool Destination::passes_on(ChannelIndex channel, Instant now) const {
@@ -79,8 +83,9 @@ bool Destination::passes_on(ChannelIndex channel, Instant now) const {
 
 ChannelSet Destination::carried(Instant now) const {
   ChannelSet channels;
-  for (const ChannelIndex channel : loses_keys || health.failing(now) ? ChannelSet() : health.channels()) {
-    if (now - refused_since[channel].value_or(now) < kLastingFailure) channels.add(channel);
+  for (const ChannelIndex channel : lacks_keys() || health.failing(now) ? ChannelSet() : health.channels()) {
+    if (now - refused_since[channel].value_or(now) < kLastingFailure && !unrepeated.drops(channel))
+      channels.add(channel);
   }
   return channels - health.incomplete();
 }
@@ -89,20 +94,27 @@ ChannelSet Destination::needed_for() const {
   return serves_terminals && !is_optional ? ChannelSet::every() - health.answers().left_out() : ChannelSet();
 }
 
-ByChannel<Version> Destination::vouched(Lineage lineage, const HeardVersions& heard, Instant now) const {
-  const Instant repeated_until = unrepeated.keeps_fading() ? Instant() : unrepeated.vouched_until();
-  const ByChannel<Version> sent = heard.by(health.answers().ever() ? repeated_until : last_aired);
-  ByChannel<Version> versions{};
-  for (const ChannelIndex channel : serves_terminals && !health.loses(now) ? carried(now) : ChannelSet())
-    versions[channel] = health.version_witnessed(lineage, channel).value_or(sent[channel]);
-  return versions;
+Evidence Destination::evidence(Lineage lineage, const HeardVersions& heard, Instant now) const {
+  Evidence evidence{.needed = needed_for()};
+  const ChannelSet carries = serves_terminals && !health.loses(now) ? carried(now) : ChannelSet();
+  for (const ChannelIndex channel : ChannelSet::every()) {
+    auto& [after, through] = evidence.channels[channel];
+    if (const std::optional<Version> witnessed = health.version_witnessed(lineage, channel)) {
+      through = carries.has(channel) ? *witnessed : 0;
+      continue;
+    }
+    after = heard.by(std::max(broken_at[channel], unrepeated.lost_until(channel)))[channel];
+    if (!carries.has(channel) || unrepeated.keeps_fading()) continue;
+    through = heard.by(health.answers().ever() ? unrepeated.vouched_until(channel) : last_aired)[channel];
+  }
+  return evidence;
 }
 
 std::string Destination::explain(Instant now) const {
   const RelayAnswers& answers = health.answers();
   if (health.has_error(now)) return cause;
   if (answers.silent() && !answers.ever())
-    return "the relay does not answer. If it is older than 0.6.0, upgrade it. If nothing there can answer, "
+    return "the relay does not answer. If it is older than 0.7.0, upgrade it. If nothing there can answer, "
            "put a "
            "witness behind it, or list it in `unwatched` under [air]";
   if (answers.silent()) return "the relay does not answer";

@@ -28,8 +28,8 @@ struct Destination {
   [[nodiscard]] ChannelSet carried(Instant now) const;
   /// The channels on which nothing is acknowledged without it.
   [[nodiscard]] ChannelSet needed_for() const;
-  /// The versions that its evidence covers.
-  [[nodiscard]] ByChannel<Version> vouched(Lineage lineage, const HeardVersions& heard, Instant now) const;
+  [[nodiscard]] Evidence evidence(Lineage lineage, const HeardVersions& heard, Instant now) const;
+  [[nodiscard]] bool lacks_keys() const { return loses_keys || unrepeated.drops(kKeysChannel); }
   [[nodiscard]] std::string explain(Instant now) const;
 
   std::string address;
@@ -44,6 +44,9 @@ struct Destination {
   std::string cause;
   std::string unplugged;  ///< The name of its interface, while that has no carrier.
   Instant last_aired;
+  /// The last time at which a channel was sent and could not pass, or before which another server had the
+  /// air.
+  ByChannel<Instant> broken_at{};
   Instant last_bounce;
   Instant last_rested;  ///< For a refusal that came to this very sender.
   ByChannel<std::optional<Instant>> refused_since{};

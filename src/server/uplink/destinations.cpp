@@ -110,7 +110,8 @@ void Destinations::send_run(ChannelIndex channel, std::span<const Bytes> run, In
       // An answer may name any datagram, even of a channel that goes no further.
       const bool counts = !relay->health.answers().left_out().has(channel);
       relay->unrepeated.sent({wire::name_for_relays(datagram), counts ? datagram.size() : 0, now,
-                              relay->passes_on(channel, now) ? copy : nullptr});
+                              relay->passes_on(channel, now) ? copy : nullptr,
+                              wire::channel_or_keys(datagram), counts && wire::is_vital(datagram)});
     }
   }
 }
@@ -218,19 +219,10 @@ void Destinations::configure(std::span<const std::string> optional, double most_
   }
 }
 
-ByChannel<Version> Destinations::vouched(Lineage lineage, const HeardVersions& heard, Instant now) const {
-  ByChannel<Version> by_one{};
-  ByChannel<Version> by_all;
-  by_all.fill(UINT64_MAX);
-  for (const Destination& destination : destinations_) {
-    const ByChannel<Version> own = destination.vouched(lineage, heard, now);
-    for (const ChannelIndex channel : ChannelSet::every())
-      by_one[channel] = std::max(by_one[channel], own[channel]);
-    for (const ChannelIndex channel : destination.needed_for())
-      by_all[channel] = std::min(by_all[channel], own[channel]);
-  }
-  std::ranges::transform(by_all, by_one, by_all.begin(), std::ranges::min);
-  return by_all;
+std::vector<Evidence> Destinations::evidence(Lineage lineage, const HeardVersions& heard, Instant now) const {
+  std::vector<Evidence> all;
+  for (const Destination& each : destinations_) all.push_back(each.evidence(lineage, heard, now));
+  return all;
 }
 
 Instant Destinations::unanswered_since() const {
@@ -243,6 +235,12 @@ Instant Destinations::lost_until() const {
   Instant until;
   for (const Destination& each : destinations_) until = std::max(until, each.unrepeated.lost_until());
   return until;
+}
+
+bool Destinations::has_lost(ChannelIndex channel, Instant sent) const {
+  return std::ranges::any_of(destinations_, [&](const Destination& each) {
+    return each.unrepeated.drops(channel) || sent <= each.unrepeated.lost_until(channel);
+  });
 }
 
 double Destinations::ordinary_loss() const {

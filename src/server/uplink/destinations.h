@@ -43,11 +43,13 @@ class Destinations {
   void configure(std::span<const std::string> optional, double most_loss);
 
   [[nodiscard]] DestinationsStatus status(Instant now) const;
-  /// By all that are needed for each channel, and by one at least.
-  [[nodiscard]] ByChannel<Version> vouched(Lineage lineage, const HeardVersions& heard, Instant now) const;
+  /// One for each, always in the same order.
+  [[nodiscard]] std::vector<Evidence> evidence(Lineage lineage, const HeardVersions& heard,
+                                               Instant now) const;
   /// As UnrepeatedAir has these, for the worst of the relays among them.
   [[nodiscard]] Instant unanswered_since() const;
   [[nodiscard]] Instant lost_until() const;
+  [[nodiscard]] bool has_lost(ChannelIndex channel, Instant sent) const;
   [[nodiscard]] double ordinary_loss() const;
   /// By all that are meant to carry them, and by one at least.
   [[nodiscard]] ChannelSet carried_by_all(Instant now) const;

@@ -72,12 +72,12 @@ AirSetup read_air_setup(const settings::ServerConfig& config) {
 
 SendingThread::SendingThread(const settings::ServerConfig& config, Transmitter& transmitter,
                              UplinkWatch& uplinks, const peers::Peers& peers, peers::FoldedLog& warnings,
-                             Evidence evidence)
+                             Hooks hooks)
     : config_(config),
       transmitter_(transmitter),
       uplinks_(uplinks),
       peers_(peers),
-      evidence_(std::move(evidence)),
+      hooks_(std::move(hooks)),
       known_relays_(config.data_folder),
       destinations_(destinations_of(config),
                     [&warnings](const std::string& warning) { warnings.warn(warning); }),
@@ -111,9 +111,9 @@ void SendingThread::run(const std::stop_token& stop) {
       review_due = now + kProbeInterval;
     }
     if (now >= look_due) {
-      evidence_.review_deliveries(
+      hooks_.review_deliveries(
           [&](Lineage lineage, const HeardVersions& heard) {
-            return destinations_.vouched(lineage, heard, now);
+            return destinations_.evidence(lineage, heard, now);
           },
           now);
       look_due = now + kBetweenLooks;
@@ -124,7 +124,7 @@ void SendingThread::run(const std::stop_token& stop) {
 
 void SendingThread::review(bool sending, Instant now) {
   const auto live = peers_.live(now);
-  std::vector<failover::WitnessReport> told_here = evidence_.ask_witnesses();
+  std::vector<failover::WitnessReport> told_here = hooks_.ask_witnesses();
   failover::Reach all = pooled_reach(config_, live, told_here);
   all.further.insert(known_relays_.at_start().begin(), known_relays_.at_start().end());
   destinations_.review(all, now);

@@ -16,7 +16,7 @@ AirSetup read_air_setup(const settings::ServerConfig& config);
 
 class SendingThread {
  public:
-  struct Evidence {
+  struct Hooks {
     /// Gives what the witnesses are telling this server.
     std::function<std::vector<failover::WitnessReport>()> ask_witnesses;
     /// Is offered what the destinations vouch for, every few milliseconds.
@@ -25,7 +25,7 @@ class SendingThread {
 
   /// What it is given by reference must outlive it. Throws InputError if the interface cannot be used.
   SendingThread(const settings::ServerConfig& config, Transmitter& transmitter, UplinkWatch& uplinks,
-                const peers::Peers& peers, peers::FoldedLog& warnings, Evidence evidence);
+                const peers::Peers& peers, peers::FoldedLog& warnings, Hooks hooks);
 
   /// These two are safe to call from any thread.
   void reload(const settings::AirConfig& air);
@@ -42,7 +42,7 @@ class SendingThread {
   Transmitter& transmitter_;
   UplinkWatch& uplinks_;
   const peers::Peers& peers_;
-  Evidence evidence_;
+  Hooks hooks_;
   KnownRelays known_relays_;
   WitnessDoubt whole_feed_{""};
   Destinations destinations_;

@@ -8,6 +8,7 @@
 
 #include "base/os/waits.h"
 #include "server/broadcast/multiplex.h"
+#include "server/uplink/deliveries.h"
 #include "server/uplink/send_queue.h"
 #include "server/uplink/version_gap.h"
 
@@ -89,6 +90,8 @@ class Transmitter {
   /// The most bits a second that one channel may have.
   [[nodiscard]] std::uint64_t cap(ChannelIndex channel) const { return caps_[channel]; }
   [[nodiscard]] Duration report_interval() const { return report_interval_; }
+  /// Under the present load. It never waits for the Multiplex.
+  [[nodiscard]] ByChannel<RepairReach> repair_reach() const;
   /// A channel with a low cap gathers its reports for longer.
   [[nodiscard]] Duration slowest_interval() const { return slowest_interval_; }
 
@@ -102,7 +105,7 @@ class Transmitter {
   bool with_store(const std::function<void()>& use);
   /// For the thread that commits, which goes first.
   std::unique_lock<std::mutex> claim_store();
-  void review_gap(const broadcast::Multiplex& multiplex);
+  void review_plans(const broadcast::Multiplex& multiplex);
   void pass_on_overheard(broadcast::Multiplex& multiplex);
 
   FeedId feed_;
@@ -125,6 +128,7 @@ class Transmitter {
   std::mutex mutex_;
   broadcast::AirSettings settings_;
   VersionGap version_gap_;
+  Instant plans_reviewed_;
   std::unique_ptr<broadcast::Multiplex> multiplex_;
 
   /// Guards the stores, and the Multiplex's side of them. It may be taken while `mutex_` is held.
@@ -145,8 +149,9 @@ class Transmitter {
   std::mutex tray_mutex_;
   Tray tray_;
 
-  std::mutex queue_mutex_;
+  mutable std::mutex queue_mutex_;
   SendQueue queue_;
+  ByChannel<RepairReach> repair_reach_;
 
   struct Overheard {
     wire::BlockLabel label;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <utility>
 
 namespace kestrel::uplink {
@@ -16,36 +17,77 @@ constexpr Duration kRecentSpan = std::chrono::milliseconds(500);
 constexpr double kFewestRecent = 64;
 constexpr double kSpansOfLastingLoss = 3;
 constexpr Duration kFadeMemory = std::chrono::seconds(10);
+/// Repair or pages fill a packet more often than this, so the settings have then made packets smaller.
+constexpr Duration kFullSizeMemory = std::chrono::seconds(5);
 
 }  // namespace
 
 void UnrepeatedAir::sent(Sent datagram) {
   for (; !sent_.empty() && datagram.time - sent_.front().time > kLongestWaitForAnswer; sent_.pop_front())
     lost_until_ = sent_.front().time;
+  if (datagram.size >= full_size_ || datagram.time - last_full_ > kFullSizeMemory) {
+    full_size_ = datagram.size;
+    last_full_ = datagram.time;
+  }
   last_sent_ = datagram.time;
   unvouched_since_ = unvouched_since_.value_or(datagram.time);
   sent_.push_back(std::move(datagram));
 }
 
 std::vector<Bytes> UnrepeatedAir::answered(const wire::RelayAnswer& answer) {
-  if (answer.repeated < repeated_before_) repeated_before_ = 0;  // It has restarted.
-  if (sent_.empty()) repeated_before_ = answer.repeated;
+  if (answer.repeated < answer_.repeated) answer_ = {};  // It has restarted.
+  if (sent_.empty()) answer_ = answer;
   const auto last = std::ranges::find(sent_, answer.last, &Sent::name);
-  if (last == sent_.end() || answer.repeated == repeated_before_) return {};
+  if (last == sent_.end() || answer.repeated == answer_.repeated) return {};
 
   std::list<Sent> stretch;
   stretch.splice(stretch.end(), sent_, sent_.begin(), std::next(last));
-  if (is_lost(stretch, answer.repeated - std::exchange(repeated_before_, answer.repeated))) {
+  const wire::RelayAnswer before = std::exchange(answer_, answer);
+  const std::uint64_t repeated = answer.repeated - before.repeated;
+  if (lost_until_ > judged_until_) std::ranges::for_each(channels_, &DoubtedAir::lose_all);
+  DoubtedAir::Answered link{std::max(judged_until_, lost_until_), stretch.back().time};
+  link.is_lost = is_lost(stretch, repeated);
+  if (link.is_lost) {
     lost_until_ = judged_until_;
-    return {};
-  }
-  if (recent_.share() <= most_loss_) {
+  } else if (recent_.share() <= most_loss_) {
     vouched_until_ = judged_until_;
     unvouched_since_.reset();
   }
-  std::vector<Bytes> repeated;
+  weigh_sizes(stretch, repeated, link);
+  return sort_out(stretch, before, link);
+}
+
+/// If the largest datagrams are more than what is missing, one of them has come. Others' probes count among
+/// the repeated bytes, so half of one is the margin.
+void UnrepeatedAir::weigh_sizes(const std::list<Sent>& stretch, std::uint64_t repeated,
+                                DoubtedAir::Answered& link) const {
+  std::vector<std::size_t> sizes;
+  std::ranges::transform(stretch, std::back_inserter(sizes), &Sent::size);
+  const std::size_t sent = std::reduce(sizes.begin(), sizes.end());
+  link.lost_bytes = sent - std::min<std::size_t>(sent, repeated);
+  std::ranges::sort(sizes, std::greater());
+  for (std::size_t larger = 0; const std::size_t size : sizes) {
+    if (std::exchange(larger, larger + size) + size / 2 <= link.lost_bytes) continue;
+    link.passed_size = size < full_size_ ? size : SIZE_MAX;
+    return;
+  }
+}
+
+std::vector<Bytes> UnrepeatedAir::sort_out(const std::list<Sent>& stretch, const wire::RelayAnswer& before,
+                                           const DoubtedAir::Answered& link) {
+  wire::ByChannelAndKeys<DoubtedAir::Stretch> parts;
   for (const Sent& each : stretch) {
-    if (each.datagram && !each.datagram->empty()) repeated.push_back(std::exchange(*each.datagram, {}));
+    DoubtedAir::Stretch& part = parts[each.channel];
+    if (each.datagram) part.datagrams.push_back(each.datagram);
+    if (!each.is_vital) continue;
+    ++part.vital;
+    part.largest = std::max(part.largest, each.size);
+  }
+  std::vector<Bytes> repeated;
+  for (ChannelIndex channel = 0; channel <= kKeysChannel; ++channel) {
+    const auto missed =
+        static_cast<std::int16_t>(parts[channel].vital + before.vital[channel] - answer_.vital[channel]);
+    channels_[channel].add(std::move(parts[channel]), missed, link, repeated);
   }
   return repeated;
 }
@@ -91,7 +133,12 @@ bool UnrepeatedAir::awaits_answer(Instant now) const {
 
 Instant UnrepeatedAir::unanswered_since() const {
   const auto oldest = std::ranges::find_if(sent_, [](const Sent& each) { return each.size > 0; });
-  return oldest != sent_.end() ? oldest->time : Instant::max();
+  Instant since = oldest != sent_.end() ? oldest->time : Instant::max();
+  for (const ChannelIndex channel : ChannelSet::every()) {
+    const Instant sure = channels_[channel].sure_until();
+    if (!drops(channel) && sure >= lost_until_) since = std::min(since, sure);
+  }
+  return since;
 }
 
 bool UnrepeatedAir::is_held_up(Instant now) const {

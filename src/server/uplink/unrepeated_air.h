@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "format/wire/relay_answer.h"
+#include "server/uplink/doubted_air.h"
 
 namespace kestrel::uplink {
 
@@ -18,6 +19,8 @@ class UnrepeatedAir {
     /// Null unless its answer is wanted. Several relays may share one, and the first that repeats it empties
     /// it.
     std::shared_ptr<Bytes> datagram;
+    ChannelIndex channel = kRestChannel;  ///< Or kKeysChannel.
+    bool is_vital = false;                ///< And the relay should count it.
   };
 
   /// Terminals can be relied on to mend `most_loss`, which is a share of the bytes. A relay does not know the
@@ -27,7 +30,8 @@ class UnrepeatedAir {
   void expect_fades() { faded_ = std::max(faded_, most_loss_); }
 
   void sent(Sent datagram);
-  /// Gives what the answer vouches for. It drops an outage, and whatever is lost while too much is.
+  /// Gives what the answer vouches for. It drops an outage, and whatever is lost while too much is. It
+  /// holds back a channel while that is in doubt.
   std::vector<Bytes> answered(const wire::RelayAnswer& answer);
 
   [[nodiscard]] bool awaits_answer(Instant now) const;
@@ -39,10 +43,19 @@ class UnrepeatedAir {
   [[nodiscard]] bool keeps_fading() const { return faded_ > most_loss_; }
   /// The share that it has lately lost of what it vouched for.
   [[nodiscard]] double ordinary_loss() const { return std::max(vouched_.share(), 0.0); }
-  /// When the last datagram was sent that it has vouched for, and the last that it has lost.
-  [[nodiscard]] Instant vouched_until() const { return vouched_until_; }
+  /// It vouches for a channel's air that was sent after the first of these times, and up to the second.
+  [[nodiscard]] Instant lost_until(ChannelIndex channel) const {
+    return std::max(lost_until_, channels_[channel].lost_until());
+  }
+  [[nodiscard]] Instant vouched_until(ChannelIndex channel) const {
+    const DoubtedAir& own = channels_[channel];
+    return own.awaits_size() ? Instant() : std::min(vouched_until_, own.sure_until());
+  }
+  /// When the last datagram of an outage of all channels was sent.
   [[nodiscard]] Instant lost_until() const { return lost_until_; }
-  /// When the oldest was sent that it should count, and has not yet answered for.
+  /// Takes kKeysChannel too.
+  [[nodiscard]] bool drops(ChannelIndex channel) const { return channels_[channel].is_dropped(); }
+  /// When the oldest was sent that it should count, and that it has neither vouched for nor lost.
   [[nodiscard]] Instant unanswered_since() const;
 
  private:
@@ -56,11 +69,15 @@ class UnrepeatedAir {
   };
 
   bool is_lost(const std::list<Sent>& stretch, std::uint64_t repeated);
+  void weigh_sizes(const std::list<Sent>& stretch, std::uint64_t repeated, DoubtedAir::Answered& link) const;
+  std::vector<Bytes> sort_out(const std::list<Sent>& stretch, const wire::RelayAnswer& before,
+                              const DoubtedAir::Answered& link);
   void note_fade(Duration length, Duration since);
 
   double most_loss_ = 0.5;
   std::list<Sent> sent_;
-  std::uint64_t repeated_before_ = 0;
+  wire::RelayAnswer answer_;  ///< The last that was taken.
+  wire::ByChannelAndKeys<DoubtedAir> channels_;
   Loss recent_;
   Loss vouched_;
   double losing_for_ = 0;  ///< In the spans over which those fade.
@@ -69,6 +86,8 @@ class UnrepeatedAir {
   Instant vouched_until_;
   Instant lost_until_;
   Instant last_sent_;
+  std::size_t full_size_ = 0;  ///< The largest that has lately been sent.
+  Instant last_full_;
   std::optional<Instant> unvouched_since_;
 };
 

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <functional>
+#include <random>
+
 namespace kestrel::uplink {
 namespace {
 
@@ -127,6 +130,113 @@ TEST_F(AirForARelay, IsHeldUpWhileTheAnswersVouchForNoneOfIt) {
   EXPECT_FALSE(air.is_held_up(now + std::chrono::seconds(1))) << "it is a standby by then";
   air.answered(answer(3, 3));
   EXPECT_FALSE(air.is_held_up(now));
+}
+
+/// Each 20 ms has a report on channel 0, with rows and pages, a small one on channel 1, and a frame of keys.
+class FilteredRelay : public testing::Test {
+ protected:
+  using Filter = std::function<bool(const UnrepeatedAir::Sent&)>;
+
+  FilteredRelay() {
+    air.bear(0.15);
+    carry(100, [](const auto&) { return false; });
+  }
+
+  void carry(int answers, const Filter& drops) {
+    const auto send = [&](ChannelIndex channel, std::size_t size, bool is_vital) {
+      const UnrepeatedAir::Sent sent{++name,  size,    now, std::make_shared<Bytes>(1, channel),
+                                     channel, is_vital};
+      air.sent(sent);
+      if (drops(sent)) return;
+      answer.repeated += size;
+      answer.last = name;
+      if (is_vital) ++answer.vital[channel];
+    };
+    for (; answers > 0; --answers) {
+      now += std::chrono::milliseconds(20);
+      for (int page = 0; page < pages; ++page) send(0, 1500, false);
+      send(1, 200, true);
+      send(kKeysChannel, 200, true);
+      for (int row = 0; row < rows; ++row) send(0, 1500, true);
+      send(0, 200, true);
+      for (const Bytes& datagram :
+           air.answered(wire::read_relay_answer(wire::write_relay_answer(answer)).value()))
+        ++shown[datagram.front()];
+    }
+  }
+
+  UnrepeatedAir air;
+  wire::RelayAnswer answer;
+  int pages = 30;
+  int rows = 2;
+  std::uint32_t name = 0;
+  Instant now{std::chrono::hours(1)};
+  wire::ByChannelAndKeys<int> shown{};
+};
+
+TEST_F(FilteredRelay, DoesNotVouchForTheFirstReportThatItDrops) {
+  const Instant sound = now;
+  const int shown_before = shown[0];
+  carry(1, [](const auto& sent) { return sent.is_vital && sent.size > 1400; });
+  for (int answers = 0; answers < 100; ++answers) {
+    ASSERT_LE(air.vouched_until(0), std::max(sound, air.lost_until(0))) << answers;
+    carry(1, [](const auto& sent) { return sent.size > 1400; });
+  }
+  EXPECT_EQ(shown[0], shown_before);
+}
+
+TEST_F(FilteredRelay, NorOnAQuietLinkWhoseSmallPacketsPass) {
+  const Filter large = [](const auto& sent) { return sent.size > 1400; };
+  const int shown_before = shown[0];
+  pages = 0;
+  carry(1, large);
+  rows = 0;
+  for (int second = 0; second < 30; ++second) {
+    carry(49, large);
+    pages = 1;
+    carry(1, large);
+    pages = 0;
+    ASSERT_LE(air.vouched_until(0),
+              std::max(Instant(std::chrono::hours(1) + std::chrono::seconds(2)), air.lost_until(0)));
+  }
+  EXPECT_EQ(shown[0], shown_before);
+  carry(300, large);
+  EXPECT_EQ(air.vouched_until(0), now) << "packets have been made smaller";
+}
+
+TEST_F(FilteredRelay, VouchesForEachChannelAndTheKeysSeparately) {
+  for (const ChannelIndex dropped : {ChannelIndex{1}, kKeysChannel}) {
+    const Instant sound = now;
+    const int shown_before = shown[dropped];
+    for (int answers = 0; answers < 100; ++answers) {
+      carry(1, [&](const auto& sent) { return sent.channel == dropped; });
+      ASSERT_LE(air.vouched_until(dropped), std::max(sound, air.lost_until(dropped))) << answers;
+    }
+    EXPECT_TRUE(air.drops(dropped));
+    EXPECT_EQ(shown[dropped], shown_before);
+    EXPECT_GE(air.vouched_until(0), now - std::chrono::milliseconds(20));
+    carry(40, [](const auto&) { return false; });
+    EXPECT_FALSE(air.drops(dropped));
+    EXPECT_EQ(air.vouched_until(dropped), now);
+  }
+}
+
+TEST_F(FilteredRelay, IsHardlyHeldUpByOrdinaryLoss) {
+  std::mt19937_64 random(1);  // NOLINT(cert-*): tests must repeat
+  Duration waited{};
+  for (int answers = 0; answers < 100'000; ++answers) {
+    carry(1, [&](const auto&) { return random() % 20 == 0; });
+    waited += now - std::min(air.vouched_until(0), air.vouched_until(1));
+    ASSERT_FALSE(air.drops(0) || air.drops(1) || air.drops(kKeysChannel));
+  }
+  EXPECT_EQ(air.lost_until(0), Instant());
+  EXPECT_LT(waited / 100'000, std::chrono::milliseconds(10));
+}
+
+TEST(RelayAnswer, ThatIsCutShortIsNone) {
+  Bytes datagram = wire::write_relay_answer({.vital = {1, 2}});
+  for (datagram.pop_back(); !datagram.empty(); datagram.pop_back())
+    EXPECT_FALSE(wire::read_relay_answer(datagram));
 }
 
 }  // namespace

@@ -6,7 +6,10 @@ void RelayOutputs::send(std::span<const Bytes> datagrams, Instant now) {
   outputs_.send(datagrams, now);
   if (!datagrams.empty()) {
     Run run{.time = now, .last = wire::name_for_relays(datagrams.back())};
-    for (const Bytes& datagram : datagrams) run.bytes += datagram.size();
+    for (const Bytes& datagram : datagrams) {
+      run.bytes += datagram.size();
+      if (wire::is_vital(datagram)) ++run.vital[wire::channel_or_keys(datagram)];
+    }
     unanswered_.push_back(run);
     has_sent_ = true;
   }
@@ -28,6 +31,10 @@ void RelayOutputs::count_answered_runs() {
     repeated_ +=
         run.bytes - static_cast<std::uint64_t>(static_cast<double>(run.bytes) * outputs_.ordinary_loss());
     last_ = run.last;
+    for (ChannelIndex channel = 0; channel <= kKeysChannel; ++channel) {
+      if (run.vital[channel] > 0 && !outputs_.has_lost(channel, run.time))
+        vital_[channel] += run.vital[channel];
+    }
   }
 }
 

@@ -21,8 +21,12 @@ class RelayOutputs {
   /// It names no channel at which an output fails, since any one may be all that terminals hear. It
   /// counts only the air for which every further relay has vouched.
   [[nodiscard]] wire::RelayAnswer answer(Instant now) const {
-    return {repeated_, channels_ & outputs_.carried_by_all(now),
-            (ChannelSet::every() - channels_) | outputs_.left_out_by_all(), outputs_.relays(), last_};
+    return {repeated_,
+            channels_ & outputs_.carried_by_all(now),
+            (ChannelSet::every() - channels_) | outputs_.left_out_by_all(),
+            outputs_.relays(),
+            last_,
+            vital_};
   }
   [[nodiscard]] std::uint64_t failed_sends() const { return failed_sends_; }
 
@@ -31,6 +35,7 @@ class RelayOutputs {
     Instant time;
     std::uint64_t bytes = 0;
     std::uint32_t last = 0;
+    wire::ByChannelAndKeys<std::uint16_t> vital{};
   };
 
   void count_answered_runs();
@@ -38,9 +43,10 @@ class RelayOutputs {
   peers::FoldedLog warnings_;
   uplink::Destinations outputs_;
   ChannelSet channels_;
-  std::deque<Run> unanswered_;  ///< Of two seconds at most, after which they count as lost.
+  std::deque<Run> unanswered_;  ///< They count as lost after a few seconds.
   std::uint64_t repeated_ = 0;
   std::uint32_t last_ = 0;
+  wire::ByChannelAndKeys<std::uint16_t> vital_{};
   bool has_sent_ = false;           ///< Since the last review.
   std::uint64_t failed_sends_ = 0;  ///< As of the last review.
   Instant review_due_;
