@@ -57,6 +57,8 @@ The guesses about a cash line's currency, a year in a label, the word "cash" in 
 
 - We first gave rows of one wording only choices for their exact amounts. Two trials then asked every day: one has a line of cash
   below each account's title, and one has two lots under one alias. A row's key now has its title, and rows alike keep a choice that they share until their number changes.
+- We shared every `count`, and every title that is skipped. A model tester then counted `Short` beside -5, where that is right, and another
+  portfolio's `Short,4` became a long. Such a choice is now shared only as far as a row has shown it.
 - With one list of asks for choices and aliases, a firm's file of aliases silenced the question about a short. They are listed apart.
 - An answer on a column used to steer the guesses about the others. Without that, a table that was guessed to hold nothing needs two answers, where it needed one.
 

@@ -357,6 +357,9 @@ TEST(Minus, ThatAHedgedBookHasLostIsMissedByItsTotalOfZero) {
   ASSERT_EQ(desk.confirm(start + "5,100.00 / Total,,300.00"), "300 USD");
   EXPECT_EQ(desk.value(start + "-10,-200.00 / Total,,0.00"), "0 USD");
   EXPECT_EQ(desk.value(start + "10,200.00 / Total,,0.00"), "partial 400 USD");
+  Desk hedged;
+  ASSERT_EQ(hedged.confirm(start + "-10,-200.00 / Total,,0.00"), "0 USD");
+  EXPECT_EQ(hedged.value(start + "10,200.00 / Total,,0.00"), "partial 400 USD");
 }
 
 TEST(Totals, OfOnlyTheLastRowsOrWithoutTheirSignsAreAskedAbout) {

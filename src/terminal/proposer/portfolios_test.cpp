@@ -60,6 +60,45 @@ TEST(Portfolios, RowsThatOneLeavesOutAreAQuestionForEveryOther) {
   EXPECT_EQ(desk.confirm(start + "4,Short"), "'Dir:Short' is still open");
 }
 
+TEST(Portfolios, AWordThatWasCountedOnNoPositiveRowAsksAtItsFirst) {
+  for (const char* later_name : {"book", "another"}) {
+    for (const auto& [quantity, choice] : {std::pair("-5", ""), {"0", ""}, {"3", "skip"}, {"3", "minus"}}) {
+      Desk desk = named_desk();
+      const std::string start = "Symbol,Art,Qty / AAA,Kauf,10 / ";
+      Answers answers = {{"Art", "listed"}, {"Art:Kauf", "count"}, {"Art:Leer", "count"}};
+      if (*choice != 0) answers["line 3"] = choice;
+      desk.confirm(start + "BBB,Leer," + quantity, answers);
+      ASSERT_FALSE(desk.last.partial()) << quantity << choice;
+      desk.file.portfolio = later_name;
+      EXPECT_EQ(desk.value(start + "KO,Leer,-1"), "40 USD");
+      EXPECT_EQ(desk.confirm(start + "KO,Leer,1"), "'Art:Leer' is still open") << quantity << choice;
+      EXPECT_EQ(desk.confirm(start + "KO,Leer,1", {{"Art:Leer", "count"}}), "160 USD");
+      EXPECT_EQ(desk.value(start + "T,Leer,1"), "120 USD");
+    }
+  }
+}
+
+TEST(Portfolios, NorIsATitleSharedUntilAShareHasShownItsChoice) {
+  const std::string start = "Symbol,Qty / AAA,10 / ";
+  for (const auto& [rows, answers, later] :
+       {std::tuple("Leer / BBB,-5", Answers{{"line 3", "skip"}}, "Leer / BBB,4"),
+        {"Margin / USD,50", {{"line 3", "minus below"}, {"line 4", "cash USD"}}, "Margin / BBB,4"},
+        {"BBB,", {{"line 3", "skip"}}, "KO,1 / BBB,"}}) {
+    Desk desk = named_desk();
+    desk.confirm(start + rows, answers);
+    ASSERT_FALSE(desk.last.partial()) << rows;
+    ASSERT_EQ(desk.confirm(start + "Ende", {{"line 3", "skip"}}), "100 USD");
+    desk.file.portfolio = "another";
+    EXPECT_THAT(desk.confirm(start + later), HasSubstr("is still open")) << later;
+  }
+}
+
+TEST(Portfolios, AMinusOnANegativeRowNegatesNoLaterPositiveOne) {
+  Desk desk = named_desk();
+  ASSERT_EQ(desk.confirm("Symbol,Qty / AAA,10 / BBB,-2", {{"line 3", "minus"}}), "60 USD");
+  EXPECT_EQ(desk.confirm("Symbol,Qty / AAA,10 / BBB,2"), "'line 3' is still open");
+}
+
 TEST(Portfolios, CashOfOneSettlesNoneOfAnother) {
   Desk desk;
   const std::string dollars = "Instr,Pos / AAPL,100 / CASH,5000";

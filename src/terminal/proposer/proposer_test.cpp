@@ -185,6 +185,7 @@ TEST(Confirming, TwoLayoutsThatDisagreeLeaveItUnconfirmedUntilOneOverrules) {
   firm.confirm(text, {{"Book", "free"}});
   desk.file.layouts.push_back({"firm", firm.file.layouts.at(0).layout});
   EXPECT_THAT(desk.value(text), StartsWith("unconfirmed"));
+  EXPECT_THAT(desk.value(text + " / KO,0,Main"), StartsWith("unconfirmed"));
   EXPECT_EQ(desk.confirm(text), "200 USD");
 }
 

@@ -83,6 +83,11 @@ void set_own_choice(std::map<RowIdentity, Choice>& choices, const Reading& readi
   if (use.others_alike == 0) choices[use.group_key()] = choice;
 }
 
+/// It changes nothing in this row, so it says nothing of a later one that is positive.
+bool is_idle_minus(const RowReading& use, const Rule& rule) {
+  return rule.effect == Effect::kMinus && use.identity && !use.quantity.value().positive();
+}
+
 template <class Choice>
 void join_groups(std::map<RowIdentity, Choice>& choices, const Reading& reading) {
   std::map<RowIdentity, std::vector<Choice>> groups;
@@ -198,6 +203,11 @@ void forget_own_rule(Draft& draft, std::size_t index) {
 void join_choices_on_rows_alike(Draft& draft) {
   join_groups(draft.layout.rows, *draft.reading);
   join_groups(draft.layout.row_aliases, *draft.reading);
+  for (const RowReading& use : draft.reading->rows) {
+    const auto own = use.has_own_rule ? draft.layout.rows.find(use.own_key()) : draft.layout.rows.end();
+    if (own != draft.layout.rows.end() && is_idle_minus(use, own->second))
+      draft.layout.rows.erase(use.group_key());
+  }
 }
 
 void set_alias(Draft& draft, std::size_t index, const std::string& key) {

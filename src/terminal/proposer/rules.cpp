@@ -197,6 +197,7 @@ std::optional<Guess> guess_line(const UnruledRow& line) {
       !kCashWords.in(text))
     return open_guess(Effect::kUnclear, "it has a symbol and no quantity");
   if (!line.use.line_key.ends_with(kNumber)) {
+    if (line.use.value == 0 && line.use.place.table && kTotalWords.in(text)) return Guess{{Effect::kTotal}};
     if (line.use.value.value_or(0) != 0)
       return open_guess(Effect::kUnclear, "it has a value with a unit that is not known");
     if (has_lost_figure(line.row, line.table) && kCashWords.in(text))

@@ -14,6 +14,8 @@ namespace {
 
 constexpr std::string_view kNamedPrefix = "named-";
 constexpr std::string_view kNobody = "nobody";
+/// Among the rows that a value holds only on: all whose quantity is zero or negative.
+constexpr const char* kNotPositive = "<not positive>";
 
 std::uint64_t hash_of(std::string_view text) { return XXH3_64bits(text.data(), text.size()); }
 
@@ -22,18 +24,21 @@ bool is_sign(const Rule& rule) { return rule.effect == Effect::kCount || rule.ef
 std::string alias_subject(const std::string& spelling) { return std::string(kAliasOf) + spelling; }
 
 /// A word gives only a sign, and a unit such as the k of 5k only a factor.
-bool is_shared_value(const Column& column, const Rule& rule) {
+bool is_shared_value(const Column& column, const std::string& value, const Rule& rule) {
+  if (const auto rows = column.only_on.find(value); rows != column.only_on.end())
+    return rows->second.contains(kNotPositive);
   return is_sign(rule) || (column.counts() && rule.effect == Effect::kTimes);
 }
+
+bool is_of_title(std::string_view wording) {
+  return !wording.ends_with(kNumber) && !wording.ends_with(kZero);
+}
+bool is_of_title(const RowIdentity& row) { return row.symbol.empty() && is_of_title(row.wording); }
 
 /// A total is checked, and a title gives only a sign. Neither adds an amount or leaves one out.
 bool is_shared_line(std::string_view wording, const Rule& rule) {
   return rule.effect == Effect::kTotal || rule.effect_below().value_or(Effect::kSkip) != Effect::kSkip ||
-         (rule.effect == Effect::kSkip && !wording.ends_with(kNumber));
-}
-
-bool is_of_title(const RowIdentity& row) {
-  return row.symbol.empty() && !row.wording.ends_with(kNumber) && !row.wording.ends_with(kZero);
+         (rule.effect == Effect::kSkip && is_of_title(wording));
 }
 
 /// The one in the same place under the same headers, or null.
@@ -61,7 +66,7 @@ void mark(Layout& layout, const Layout& base, const std::string& owner) {
       const Column& column = table.columns[number];
       const Column* old = counterpart(base, table, number);
       for (const auto& [value, rule] : column.values) {
-        if (is_shared_value(column, rule) && !column.only_on.contains(value)) continue;
+        if (is_shared_value(column, value, rule)) continue;
         const std::string subject = value_subject(column, value);
         if (old == nullptr || !is_declared(old->values, value, rule) || base.asks.contains(subject))
           layout.asks[subject].insert(owner);
@@ -96,8 +101,20 @@ void for_each_value(const Layout& layout, const Sheet& sheet, std::size_t table,
   }
 }
 
+bool is_security(const Layout& layout, const RowReading& use) {
+  return use.identity && !is_line_of_cash(layout, use);
+}
+
+/// Whether a minus or a skip on its word or its title would have changed this row, and none was chosen for
+/// it.
+bool shows_count(const Layout& layout, const RowReading& use) {
+  const Rule* rule = rule_of(layout, use);
+  return use.identity && use.quantity.value().positive() &&
+         (rule == nullptr || rule->effect == Effect::kCount || rule->effect == Effect::kTimes);
+}
+
 /// A choice that makes cash or a total of its rows is about those rows, and so is one on a word that no
-/// security has.
+/// security has. To count a word says nothing of positive quantities until it has been shown on one.
 void bind_values(Layout& layout, const Layout& base, const Sheet& sheet, const Reading& reading,
                  std::size_t table, std::size_t number) {
   Column& column = layout.tables[table].columns[number];
@@ -108,21 +125,79 @@ void bind_values(Layout& layout, const Layout& base, const Sheet& sheet, const R
            (value.first.starts_with('<') && value.second.effect == Effect::kCount);
   });
   if (chosen.empty()) return;
-  TextSets wordings;
-  std::set<std::string> of_securities;
-  for_each_value(layout, sheet, table, number,
-                 [&](const std::string& value, std::size_t index, const auto& wording) {
-                   if (!chosen.contains(value)) return;
-                   wordings[value].insert(wording);
-                   if (reading.rows[index].identity && !is_line_of_cash(layout, reading.rows[index]))
-                     of_securities.insert(value);
-                 });
-  for (auto& [value, rows] : wordings) {
+  struct Shown {
+    std::set<std::string> wordings;
+    std::set<std::string> unless_positive = {kNotPositive};
+    bool has_security = false;
+    bool shows_count = false;
+  };
+  std::map<std::string, Shown> values;
+  const auto note = [&](const std::string& value, std::size_t index, const std::string& wording) {
+    if (!chosen.contains(value)) return;
+    const RowReading& use = reading.rows[index];
+    Shown& shown = values[value];
+    shown.wordings.insert(wording);
+    if (use.quantity && use.quantity->positive()) shown.unless_positive.insert(wording);
+    shown.has_security = shown.has_security || is_security(layout, use);
+    shown.shows_count = shown.shows_count || shows_count(layout, use);
+  };
+  for_each_value(layout, sheet, table, number, note);
+  for (auto& [value, shown] : values) {
     const Rule& rule = chosen.at(value);
     column.only_on.erase(value);
-    if (rule.is_cash() || rule.effect == Effect::kTotal || !of_securities.contains(value))
-      column.only_on[value] = std::move(rows);
+    if (rule.is_cash() || rule.effect == Effect::kTotal || !shown.has_security) {
+      column.only_on[value] = std::move(shown.wordings);
+    } else if (rule.effect == Effect::kCount && !shown.shows_count) {
+      column.only_on[value] = std::move(shown.unless_positive);
+    }
   }
+}
+
+/// The rows below a title, up to the next that follows a holding.
+struct Section {
+  bool has_title = false;
+  bool has_rows = false;
+  bool has_security = false;
+  bool shows_count = false;
+
+  /// Whether they show what this choice on the title does to a share.
+  [[nodiscard]] bool shows(const Rule& rule) const {
+    return !has_rows || (rule.effect == Effect::kMinusBelow ? has_security : shows_count);
+  }
+};
+
+/// The titles that the portfolio kept for itself at an earlier confirmation.
+std::set<std::string> kept_titles(const Layout& base, const std::string& portfolio) {
+  std::set<std::string> titles;
+  const auto add = [&](const std::string& wording) {
+    const auto asked = base.asks.find(wording);
+    if (is_of_title(wording) && asked != base.asks.end() && asked->second.contains(portfolio))
+      titles.insert(wording);
+  };
+  for (const auto& [wording, rule] : base.lines) add(wording);
+  for (const auto& [row, rule] : base.rows) add(row.wording);
+  return titles;
+}
+
+/// The titles whose choices were not shown to hold for any portfolio, and the holdings that were skipped for
+/// lack of a quantity.
+std::set<std::string> unproven_titles(const Layout& layout, const Layout& base, const Sheet& sheet,
+                                      const Reading& reading, const Market& market) {
+  std::set<std::string> unproven = kept_titles(base, reading.portfolio);
+  Section below;
+  for (std::size_t index = reading.rows.size(); index-- > 0;) {
+    const RowReading& use = reading.rows[index];
+    if (use.identity && below.has_title) below = {};
+    below = {below.has_title || use.is_title, below.has_rows || use.identity,
+             below.has_security || is_security(layout, use), below.shows_count || shows_count(layout, use)};
+    const Rule* rule = use.is_title ? rule_of(layout, use) : nullptr;
+    if (rule == nullptr) continue;
+    if (const Rule* old = rule_of(base, use); old != nullptr && *old == *rule) continue;
+    const auto symbols = use.place.table ? layout.tables[*use.place.table].find(Role::kSymbol) : std::nullopt;
+    if (market.lists(std::string(sheet.rows[index].cell(symbols))) || !below.shows(*rule))
+      unproven.insert(use.has_own_rule ? use.own_key().wording : use.line_key);
+  }
+  return unproven;
 }
 
 void drop_asked_values(Column& column, const TextSets& asks) {
@@ -137,7 +212,8 @@ void drop_asked_values(Column& column, const TextSets& asks) {
   }
   if (has_asked_figure)
     std::erase_if(column.values, [](const auto& value) { return value.first.starts_with('<'); });
-  column.only_on.clear();
+  std::erase_if(column.only_on, [&](const auto& rows) { return !column.values.contains(rows.first); });
+  for (auto& [value, rows] : column.only_on) rows = {kNotPositive};
 }
 
 }  // namespace
@@ -159,13 +235,16 @@ std::string portfolio_id(std::string_view name, const Sheet& sheet) {
 
 bool is_named(std::string_view id) { return id.starts_with(kNamedPrefix); }
 
-void mark_own_choices(Layout& layout, const Layout& base, const Sheet& sheet, const Reading& reading) {
+void mark_own_choices(Layout& layout, const Layout& base, const Sheet& sheet, const Reading& reading,
+                      const Market& market) {
   for (std::size_t table = 0; table < layout.tables.size(); ++table) {
     for (std::size_t number = 0; number < layout.tables[table].columns.size(); ++number)
       bind_values(layout, base, sheet, reading, table, number);
   }
   forget_owner(layout.asks, reading.portfolio);
   mark(layout, base, reading.portfolio);
+  for (const std::string& title : unproven_titles(layout, base, sheet, reading, market))
+    layout.asks[title].insert(reading.portfolio);
 }
 
 bool has_own_choices(const Layout& layout, const std::string& portfolio) {
@@ -175,21 +254,26 @@ bool has_own_choices(const Layout& layout, const std::string& portfolio) {
 
 void disown_choices(Layout& layout) { mark(layout, {}, std::string(kNobody)); }
 
-void drop_outgrown_values(Layout& layout, const Sheet& sheet) {
+void drop_outgrown_values(Layout& layout, const Sheet& sheet, const std::string& portfolio) {
   for (std::size_t table = 0; table < layout.tables.size(); ++table) {
     for (std::size_t number = 0; number < layout.tables[table].columns.size(); ++number) {
       Column& column = layout.tables[table].columns[number];
       if (column.only_on.empty()) continue;
       std::set<std::string> outgrown;
-      for_each_value(layout, sheet, table, number,
-                     [&](const std::string& value, std::size_t, const auto& wording) {
-                       const auto rows = column.only_on.find(value);
-                       if (rows != column.only_on.end() && !rows->second.contains(wording))
-                         outgrown.insert(value);
-                     });
+      const auto note = [&](const std::string& value, std::size_t index, const std::string& wording) {
+        const auto rows = column.only_on.find(value);
+        if (rows == column.only_on.end() || rows->second.contains(wording)) return;
+        const auto is_positive = [&](char mark) {
+          return quantity_in(sheet.rows[index], layout.tables[table], mark).value_or(Amount()).positive();
+        };
+        if (!rows->second.contains(kNotPositive) || is_positive('.') || is_positive(','))
+          outgrown.insert(value);
+      };
+      for_each_value(layout, sheet, table, number, note);
       for (const std::string& value : outgrown) {
         column.values.erase(value);
         column.only_on.erase(value);
+        layout.asks[value_subject(column, value)].insert(portfolio);
       }
     }
   }
@@ -226,8 +310,12 @@ std::optional<Layout> shared_after(const Layout& own, const Layout& earlier) {
   for (Table& table : shared.tables) {
     for (std::size_t number = 0; number < table.columns.size(); ++number) {
       const Column* old = counterpart(others, table, number);
-      if (old != nullptr && old->role == table.columns[number].role)
-        table.columns[number].values.insert(old->values.begin(), old->values.end());
+      Column& column = table.columns[number];
+      if (old == nullptr || old->role != column.role) continue;
+      for (const auto& [value, rule] : old->values) {
+        if (column.values.emplace(value, rule).second && old->only_on.contains(value))
+          column.only_on[value] = old->only_on.at(value);
+      }
     }
   }
   shared.lines.merge(others.lines);

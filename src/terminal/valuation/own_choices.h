@@ -18,13 +18,15 @@ bool is_asked_symbol(const Layout& layout, const std::string& symbol);
 
 /// Lists in the layout's `asks` the choices that hold for the reading's portfolio alone. What `base` had, and
 /// did not list so, was declared for every file.
-void mark_own_choices(Layout& layout, const Layout& base, const Sheet& sheet, const Reading& reading);
+void mark_own_choices(Layout& layout, const Layout& base, const Sheet& sheet, const Reading& reading,
+                      const Market& market);
 bool has_own_choices(const Layout& layout, const std::string& portfolio);
 /// Lists all those of a layout that does not say who made them, so that they hold for nobody.
 void disown_choices(Layout& layout);
 
-/// Forgets the choice on each value that is now on another row than those for which it was made.
-void drop_outgrown_values(Layout& layout, const Sheet& sheet);
+/// Forgets the choice on each value that is now on another row than those for which it was made, so
+/// that the portfolio is asked again.
+void drop_outgrown_values(Layout& layout, const Sheet& sheet, const std::string& portfolio);
 
 /// What holds for every portfolio.
 Layout shared_part(Layout layout);

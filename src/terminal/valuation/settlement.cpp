@@ -96,7 +96,7 @@ Start saved_start(const HoldingsFile& file, FileReader& reader) {
               fingerprint_of(saved.layout), saved.layout});
     start.layout.portfolio.clear();
     start.layout.asks = asks;
-    drop_outgrown_values(start.layout, file.sheet);
+    drop_outgrown_values(start.layout, file.sheet, reader.portfolio());
     start.reading = reader.read(start.layout);
   }
   if (starts.empty()) return {};
@@ -288,7 +288,7 @@ Portfolio settle(const HoldingsFile& file, const Proposer& propose, Market& mark
     portfolio.code = code_of(proposal, start, file.choices, propose, reader);
   }
   if (!is_settled || file.wants_review || is_amiss(*preview, proposal, market)) {
-    mark_own_choices(proposal.layout, start.layout, file.sheet, *preview);
+    mark_own_choices(proposal.layout, start.layout, file.sheet, *preview, market);
     if (!is_settled && !is_named(portfolio.id) && has_own_choices(proposal.layout, portfolio.id))
       portfolio.assumed.emplace_back(
           "The portfolio has no name, so its choices on rows hold for this file alone.");
