@@ -12,7 +12,7 @@ struct Decision {
     kStop,    ///< Kill the member.
     kJoin,    ///< Through `sponsor`: remove the old member, add a learner, catch up, and be promoted.
     kSurvey,  ///< Read the disk.
-    kSeed,    ///< Get `promise` from every supervisor, then start a new generation from `sponsor`'s log.
+    kSeed,    ///< Get `promise` from `promisers`, then start a new generation from `sponsor`'s log.
   };
 
   Action action = Action::kWait;
@@ -21,6 +21,7 @@ struct Decision {
   Promise promise;
   bool holds_on = false;  ///< For its status.
   bool awaits_silent = false;
+  std::vector<std::size_t> promisers;  ///< Filled in by the core: those that a seed asks, in order.
 };
 
 /// Of the servers that answer, the one from whose disk a recovery would lose least. Nothing while one of them

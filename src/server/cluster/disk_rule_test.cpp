@@ -79,6 +79,16 @@ TEST(DiskRule, APermitFromWhichAnotherServerSeededDoesNotHideADoubleLoss) {
   EXPECT_EQ(at_once({holder, founder, emptied()}).action, kSeed) << "no majority has voted";
 }
 
+// The third may be a copy from just before it voted with the two that are empty.
+TEST(DiskRule, ThreeOfFiveWaitBesideTwoEmptyDisksOnceTheirPermitMayHaveBeenSpent) {
+  MemberStatus founder = permitted();
+  founder.traces.permitted = 0b11111;
+  founder.promise = {1, 1};
+  EXPECT_THAT(at_once({founder, founder, founder, emptied(), emptied()}).reason,
+              HasSubstr("`kestrel replace d e --confirm-off`"));
+  EXPECT_EQ(at_once({founder, founder, founder, founder, emptied()}).action, kSeed);
+}
+
 TEST(DiskRule, TwoStartsFromTheSameCopiesAreTwoHistories) {
   const auto named = [](LineageName name) {
     MemberStatus status = holding(4, 2, 3);
@@ -788,47 +798,28 @@ TEST(OwnStatus, NotesAStopThoughItsFolderIsGone) {
   const os::ScratchFolder scratch;
   LogFolder folder(scratch.path() / "log");
   PromiseKeeper keeper(folder);
-  OwnStatus own(folder, keeper);
-  own.joining();
+  OwnStatus own({.members = {{"a"}}}, folder, keeper);
+  own.core()->begin_joining();
   rename(folder.path(), scratch.path() / "moved");
   own.stopped();
   EXPECT_EQ(own.get().phase, Phase::kStopped);
-}
-
-TEST(OwnStatus, IsUnbrokenOnlyWithTheLogThatThisProcessLastVotedWith) {
-  const os::ScratchFolder scratch;
-  LogFolder folder(scratch.path());
-  PromiseKeeper keeper(folder);
-  OwnStatus own(folder, keeper);
-  const auto is_unbroken_with = [&](Generation generation) {
-    own.stopped();
-    own.surveyed(LogPosition{.generation = generation});
-    return own.get().unbroken;
-  };
-  EXPECT_FALSE(is_unbroken_with(0));
-  EXPECT_FALSE(is_unbroken_with(4));
-  own.voting(nullptr, {.generation = 4}, 4);
-  EXPECT_FALSE(is_unbroken_with(3));
-  EXPECT_TRUE(is_unbroken_with(4));
-  own.joining();
-  EXPECT_FALSE(is_unbroken_with(4));
 }
 
 TEST(OwnStatus, APromiseNeedsTheSameStopAndOutlivesTheProcess) {
   const os::ScratchFolder scratch;
   LogFolder folder(scratch.path());
   PromiseKeeper keeper(folder);
-  OwnStatus own(folder, keeper);
-  own.surveyed({});
+  OwnStatus own({.members = {{"a"}}}, folder, keeper);
+  own.core()->surveyed({});
   const std::uint64_t earlier = own.get().stop;
   own.stopped();
-  own.surveyed({});
+  own.core()->surveyed({});
   EXPECT_FALSE(own.promise(earlier, {1}));
   EXPECT_TRUE(own.promise(own.get().stop, {1}));
   EXPECT_FALSE(own.promise(own.get().stop, {1}));
   EXPECT_TRUE(own.promise(own.get().stop, {2}));
-  EXPECT_FALSE(own.begin_seeding(1));
-  EXPECT_TRUE(own.begin_seeding(2));
+  EXPECT_FALSE(own.core()->begin_seeding(1));
+  EXPECT_TRUE(own.core()->begin_seeding(2));
   EXPECT_FALSE(own.promise(own.get().stop, {3}));
   EXPECT_EQ(PromiseKeeper(folder).get().generation, 2);
 }

@@ -2,19 +2,22 @@
 
 #include <spdlog/spdlog.h>
 
+#include "server/etcd_log/etcd_log.h"
+
 namespace kestrel::cluster {
 
 ListKeeper::ListKeeper(ClusterSettings& settings, SupervisorLinks& links, OwnStatus& status)
     : settings_(settings), links_(links), status_(status) {
-  status_.set_list(settings_.list(), settings_.revision == 0 ||
-                                         config::read_server_list(settings_.list_file) == settings_.list());
+  const bool stored =
+      settings_.revision == 0 || config::read_server_list(settings_.list_file) == settings_.list();
+  status_.core()->set_list(settings_.list(), stored, etcd_log::unique_number());
   if (settings_.revision > 0) links_.announce(settings_);
 }
 
 bool ListKeeper::follow(const config::ServerList& list) {
   if (list.revision <= settings_.revision || settings_.list_file.empty()) return false;
   spdlog::info("log: the servers are {}, as of revision {}", fmt::join(list.names(), ", "), list.revision);
-  status_.set_list(list, false);
+  status_.core()->set_list(list, false, etcd_log::unique_number());
   store();
   const config::ServerAddress self = settings_.members[settings_.self];
   if (!list.holds(self)) {
@@ -36,7 +39,7 @@ void ListKeeper::store() {
   if (own.list_stored || own.disk == Disk::kUnwritable) return;
   try {
     config::write_server_list(settings_.list_file, own.list);
-    status_.stored_list();
+    status_.core()->stored_list();
     warned_ = false;
   } catch (const std::system_error& error) {
     if (!std::exchange(warned_, true)) spdlog::warn("log: {}", error.what());

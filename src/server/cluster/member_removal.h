@@ -3,12 +3,10 @@
 
 #include <mutex>
 
+#include "server/cluster/supervisor_core.h"
 #include "server/etcd_log/etcd_client.h"
 
 namespace kestrel::cluster {
-
-/// One voter would commit alone.
-inline constexpr std::size_t kFewestVoters = 2;
 
 /// etcd cannot make a removal conditional. So only its leader's supervisor asks for one, one at a time, and
 /// counts the voters just before. Safe to call from any thread.

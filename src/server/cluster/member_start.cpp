@@ -19,14 +19,10 @@ constexpr Duration kStatusTimeout = std::chrono::milliseconds(500);
 constexpr Duration kCopyTimeout = std::chrono::seconds(20);
 /// Long enough to receive a snapshot of a full log.
 constexpr Duration kProgressPatience = std::chrono::seconds(90);
-constexpr Duration kSponsorPatience = std::chrono::seconds(1);
-constexpr Duration kPromotionPatience = std::chrono::seconds(15);
-constexpr Duration kLearnerPatience = std::chrono::seconds(5);
 constexpr Duration kAnnouncementPatience = std::chrono::milliseconds(300);
 /// A link is slow if it has held a copy up for this long, below that rate.
 constexpr Duration kLinkPatience = std::chrono::seconds(5);
 constexpr double kSlowBytesPerSecond = 1e6;
-constexpr Duration kRestAfterFailedSeed = std::chrono::seconds(10);
 
 void require(bool done, std::string_view failure) {
   if (!done) throw std::runtime_error(std::string(failure));
@@ -93,10 +89,6 @@ std::size_t count_voters(const etcd::MemberListResponse& members) {
   return std::ranges::count(members.members(), false, &etcd::Member::is_learner);
 }
 
-Duration patience_with(const std::optional<MemberStatus>& sponsor, bool promoting) {
-  return promoting && (!sponsor || sponsor->phase == Phase::kVoting) ? kPromotionPatience : kSponsorPatience;
-}
-
 Voters voters_of(const StoredMembers& members, const ClusterSettings& settings) {
   Voters voters{.pending = members.pending};
   for (const etcd::Member& member : members.list.members()) {
@@ -115,20 +107,15 @@ Voters voters_of(const StoredMembers& members, const ClusterSettings& settings) 
   return known ? voters : Voters{.unlisted = voters.unlisted};
 }
 
-std::unique_ptr<RunningMember> MemberStarter::seed(const MemberStatuses& statuses, std::size_t holder,
-                                                   const Promise& promise) {
+std::unique_ptr<RunningMember> MemberStarter::seed(const MemberStatuses& statuses, const Decision& decision) {
   const EtcdProgram program = find_etcd();
-  // If all are still in the stops that they reported, there was an instant at which no member ran.
-  // Those with the permit go last, so a seed that is cut short never looks as if the others had lost its log.
-  for (const bool with_permit : {false, true}) {
-    for (std::size_t server = 0; server < statuses.size(); ++server) {
-      const std::optional<MemberStatus>& status = statuses[server];
-      if (!status || status->excused || holds_permit(status, promise.founding) != with_permit) continue;
-      require(links_.obtain_promise(server, *status, promise),
-              settings_.members[server].name + " did not agree to a new generation");
-    }
+  const std::size_t holder = decision.sponsor;
+  const Generation generation = decision.promise.generation;
+  for (const std::size_t server : decision.promisers) {
+    require(links_.obtain_promise(server, *statuses[server], decision.promise),
+            settings_.members[server].name + " did not agree to a new generation");
   }
-  require(status_.begin_seeding(promise.generation), "another server is starting a later generation");
+  require(status_.core()->begin_seeding(generation), "another server is starting a later generation");
   std::optional<StoredLog> log =
       holder == settings_.self ? folder_.best_log() : links_.read_log(holder, stop_);
   require(log && log->position.rank() == statuses[holder]->position->rank(),
@@ -145,18 +132,8 @@ std::unique_ptr<RunningMember> MemberStarter::seed(const MemberStatuses& statuse
                                                   last_reading(*log, settings_)));
     spdlog::info("log: going on from version {} as lineage {}", log->position.head, log->state.head.lineage);
   }
-  try {
-    return launch_alone(program, std::move(*log), promise.generation);
-  } catch (const std::runtime_error&) {
-    note_failed_seed();
-    throw;
-  }
-}
-
-void MemberStarter::note_failed_seed() { seed_failed_at_ = os::local_now(); }
-
-bool MemberStarter::failed_to_seed_lately() const {
-  return seed_failed_at_ && os::local_now() - *seed_failed_at_ < kRestAfterFailedSeed;
+  status_.core()->launch_seed();
+  return launch_alone(program, std::move(*log), generation);
 }
 
 std::unique_ptr<RunningMember> MemberStarter::launch_alone(const EtcdProgram& program, StoredLog log,
@@ -195,7 +172,7 @@ void MemberStarter::copy_log(RunningMember& member, StoredLog log, Generation ge
 std::unique_ptr<RunningMember> MemberStarter::join(const MemberStatuses& statuses, std::size_t sponsor) {
   const EtcdProgram program = find_etcd();
   require_current(program, statuses);
-  status_.joining();
+  status_.core()->begin_joining();
   remove_dead_members(sponsor);
   const std::filesystem::path folder = folder_.make_member_folder();
   const auto enrolment = links_.add_learner(sponsor, peer_url(settings_, settings_.self));
@@ -253,16 +230,11 @@ void MemberStarter::remove_dead_members(std::size_t sponsor) {
 }
 
 bool MemberStarter::is_abandoned(const etcd::Member& learner, std::size_t sponsor) {
-  bool heard = false;
-  for (std::size_t server = 0; server < settings_.members.size(); ++server) {
-    if (!belongs_to(learner, settings_, server)) continue;
-    const std::optional<MemberStatus> owner = links_.ask_through(sponsor, server);
-    // If every link is slow, each learner loses its seat only once.
-    if (owner && owner->slow_link && !status_.get().slow_link) return true;
-    heard = heard || owner;
+  std::optional<MemberStatus> owner;
+  for (std::size_t server = 0; server < settings_.members.size() && !owner; ++server) {
+    if (belongs_to(learner, settings_, server)) owner = links_.ask_through(sponsor, server);
   }
-  if (std::exchange(silent_learner_, learner.id()) != learner.id() || heard) silent_since_ = os::local_now();
-  return os::local_now() - silent_since_ >= kLearnerPatience;
+  return status_.core()->is_abandoned(learner.id(), owner, os::local_now());
 }
 
 std::string MemberStarter::list_for_launch(const etcd::MemberAddResponse& added) const {
@@ -280,7 +252,7 @@ void MemberStarter::judge_link(const RunningMember& learner, std::size_t sponsor
   const EtcdProcess::Copy copy = learner.process.copy();
   if (static_cast<double>(copy.bytes) >= kSlowBytesPerSecond * seconds(copying_for)) return;
   if (copy.receives_snapshot || links_.ask(sponsor, kAskTimeout, true).value_or(MemberStatus()).clogged)
-    status_.note_slow_link();
+    status_.core()->note_slow_link();
 }
 
 void MemberStarter::await(RunningMember& member, std::string_view goal, std::optional<std::size_t> sponsor,

@@ -34,14 +34,8 @@ class MemberStarter {
                 std::stop_token stop)
       : settings_(settings), folder_(folder), links_(links), status_(status), stop_(std::move(stop)) {}
 
-  /// From the log on the disk of `holder`.
-  std::unique_ptr<RunningMember> seed(const MemberStatuses& statuses, std::size_t holder,
-                                      const Promise& promise);
+  std::unique_ptr<RunningMember> seed(const MemberStatuses& statuses, const Decision& decision);
   std::unique_ptr<RunningMember> join(const MemberStatuses& statuses, std::size_t sponsor);
-  /// Call too if the member that it seeded stops before the log has opened.
-  void note_failed_seed();
-  /// Whether its own member has just failed it in a seed, as on a disk that has space but takes no writes.
-  [[nodiscard]] bool failed_to_seed_lately() const;
 
  private:
   std::unique_ptr<RunningMember> launch_alone(const EtcdProgram& program, StoredLog log,
@@ -61,9 +55,6 @@ class MemberStarter {
   SupervisorLinks& links_;
   OwnStatus& status_;
   std::stop_token stop_;
-  etcd_log::MemberId silent_learner_ = 0;
-  Instant silent_since_;
-  std::optional<Instant> seed_failed_at_;
   bool restart_in_doubt_ = false;  ///< No member has answered since a learner was started again.
 };
 
@@ -75,10 +66,6 @@ const etcd::Member* find_member(const etcd::MemberListResponse& members, const C
 /// One whose server has been removed or has moved, or else null.
 const etcd::Member* find_stray(const etcd::MemberListResponse& members, const ClusterSettings& settings);
 std::size_t count_voters(const etcd::MemberListResponse& members);
-/// How long a new member waits for a sponsor that cannot write. A promotion that has been asked for may yet
-/// commit, and a member that left then would take the quorum with it.
-Duration patience_with(const std::optional<MemberStatus>& sponsor, bool promoting);
-
 Voters voters_of(const StoredMembers& members, const ClusterSettings& settings);
 
 }  // namespace kestrel::cluster

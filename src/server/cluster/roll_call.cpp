@@ -23,18 +23,23 @@ void RollCall::take(etcd_log::EtcdClient& leader, Instant began) {
   const auto members = leader.members(kMembershipTimeout).value_or(etcd::MemberListResponse());
   if (const etcd::Member* stray = find_stray(members, settings_)) return remove_stray(leader, *stray);
   // The call carries the list, for a server whose own addresses for the others are all out of date.
-  const MemberStatuses statuses = links_.ask_all(kAskTimeout, rule_.has_suspects());
+  const bool has_suspects = status_.core()->silent_voters().has_suspects();
+  const MemberStatuses statuses = links_.ask_all(kAskTimeout, has_suspects);
   ServerSet voters = voters_of({members}, settings_).latest;
   std::vector<ServerSet> heard;
+  const auto choose = [&] {
+    return status_.core()->silent_voters().choose(statuses, voters, began, links_.halted());
+  };
   // A site's servers fall silent together, and the feed cannot bear a restart until all of them are removed.
-  while (const std::optional<std::size_t> chosen = rule_.choose(statuses, voters, began, links_.halted())) {
+  while (const std::optional<std::size_t> chosen = choose()) {
     if (heard.empty()) heard = heard_by_others(statuses, voters & ~answering(statuses));
     if (std::ranges::any_of(heard, [&](ServerSet each) { return each.test(*chosen); })) {
-      rule_.pardon(*chosen);
+      status_.core()->silent_voters().pardon(*chosen);
       break;
     }
     // The choice counted on these very voters, and a joiner may have changed them since.
-    if (!removal_.remove(leader, find_member(members, settings_, *chosen)->id(), voters.count() - 1)) return;
+    if (!status_.removal().remove(leader, find_member(members, settings_, *chosen)->id(), voters.count() - 1))
+      return;
     spdlog::warn("log: {} no longer votes, and will join again when it can", settings_.members[*chosen].name);
     voters.reset(*chosen);
   }
@@ -49,9 +54,10 @@ bool RollCall::keeps_silent_spare(ServerSet voters) {
 
 void RollCall::remove_stray(etcd_log::EtcdClient& leader, const etcd::Member& stray) {
   forget();
+  status_.core()->silent_voters() = {};
   const auto is_clogged = [](const std::optional<MemberStatus>& each) { return each && each->clogged; };
   if (std::ranges::any_of(links_.ask_all(kAskTimeout, true), is_clogged)) return;
-  removal_.remove(leader, stray.id(), majority_of(settings_.members.size()));
+  status_.removal().remove(leader, stray.id(), majority_of(settings_.members.size()));
 }
 
 void RollCall::yield_to_better_linked(etcd_log::EtcdClient& leader, const etcd::MemberListResponse& members,

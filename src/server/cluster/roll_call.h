@@ -1,26 +1,22 @@
 // The leader's regular look at the other supervisors, which takes silent and former servers off the voters.
 #pragma once
 
-#include "server/cluster/member_removal.h"
-#include "server/cluster/silent_voters.h"
+#include "server/cluster/own_status.h"
 #include "server/cluster/supervisor_link.h"
 
 namespace kestrel::cluster {
 
 class RollCall {
  public:
-  RollCall(const ClusterSettings& settings, SupervisorLinks& links, MemberRemoval& removal)
-      : settings_(settings), links_(links), removal_(removal) {}
+  RollCall(const ClusterSettings& settings, SupervisorLinks& links, OwnStatus& status)
+      : settings_(settings), links_(links), status_(status) {}
 
   /// Call often while `leader` leads an open log. Silence counts from `began`, when its last write did.
   void take(etcd_log::EtcdClient& leader, Instant began);
   /// Whether one of those voters is silent, and keeps its vote for long unless another server is stopping.
   bool keeps_silent_spare(ServerSet voters);
-  /// Call when this member does not lead, since a server may come and go unseen meanwhile.
-  void forget() {
-    rule_ = {};
-    compared_at_.reset();
-  }
+  /// Call when this member does not lead.
+  void forget() { compared_at_.reset(); }
 
  private:
   void remove_stray(etcd_log::EtcdClient& leader, const etcd::Member& stray);
@@ -32,8 +28,7 @@ class RollCall {
 
   const ClusterSettings& settings_;
   SupervisorLinks& links_;
-  MemberRemoval& removal_;
-  SilentVoters rule_;
+  OwnStatus& status_;
   std::optional<Instant> compared_at_;  ///< When it last heard everybody, or asked whom the others hear.
 };
 

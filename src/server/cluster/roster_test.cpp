@@ -1,10 +1,9 @@
-// The operator's word that a server is off must not reach one that runs, or outlast the outage.
+// The operator's word that a server is off must not reach one that runs.
 #include "server/cluster/roster.h"
 
 #include <fmt/format.h>
 #include <grpcpp/grpcpp.h>
 
-#include "server/cluster/own_status.h"
 #include "server/cluster/supervisor_link.h"
 #include "server/cluster/test_cluster.h"
 
@@ -36,24 +35,6 @@ TEST(Roster, DoesNotTakeASlowServerForOneThatIsOff) {
   EXPECT_THROW(roster.remove_voter("c"), InputError);
   EXPECT_EQ(roster.find_silent("b"), 1U);
   EXPECT_EQ(roster.remove_voter("b"), Removal::kUnconfirmed) << "no log has answered";
-}
-
-TEST(Excuse, EndsWithTheOutage) {
-  const os::ScratchFolder scratch;
-  LogFolder folder(scratch.path());
-  PromiseKeeper keeper(folder);
-  OwnStatus status(folder, keeper);
-  const auto third_is_excused = [&] {
-    MemberStatuses statuses(3);
-    status.complete(statuses, 0, Instant());
-    return statuses.back().has_value();
-  };
-  status.set_list({0, {{"a"}, {"b"}, {"c"}}}, true);
-  status.excuse("c", Instant());
-  EXPECT_TRUE(third_is_excused());
-  status.wrote(false);
-  status.failed_to_write({});
-  EXPECT_FALSE(third_is_excused());
 }
 
 }  // namespace

@@ -41,7 +41,7 @@ class Service final : public supervision::Supervision::Service {
         *reply = write_status(for_former_server(its_list));
         return true;
       }
-      status_.hear_of(its_list);
+      status_.core()->hear_of(its_list);
       MemberStatus status = status_.get();
       status.clogged = request->about_links() && status.writes && has_clogged_link(self_.etcd_peer_port);
       status.revoked = revoked;
@@ -77,7 +77,7 @@ class Service final : public supervision::Supervision::Service {
   }
 
   Status Excuse(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
-    return answer(*request, [&] { return status_.excuse(request->absent(), os::local_now()); });
+    return answer(*request, [&] { return status_.core()->excuse(request->absent(), os::local_now()); });
   }
 
   Status Hear(ServerContext* /*context*/, const Request* request, supervision::MemberStatus* reply) override {
@@ -93,7 +93,7 @@ class Service final : public supervision::Supervision::Service {
   }
 
   Status Leave(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
-    return answer(*request, [&] { return status_.ask_to_leave(); });
+    return answer(*request, [&] { return status_.leave.make(); });
   }
 
   Status RecallLineage(ServerContext* /*context*/, const Request* request,
@@ -141,7 +141,7 @@ class Service final : public supervision::Supervision::Service {
   }
 
   Status StandDown(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
-    return answer(*request, [&] { return status_.ask_to_stand_down(); });
+    return answer(*request, [&] { return status_.stand_down.make(); });
   }
 
   Status ListMembers(ServerContext* /*context*/, const Request* request,
@@ -239,7 +239,7 @@ class Service final : public supervision::Supervision::Service {
 
   Status DoubtCopy(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
     return answer(*request, [&] {
-      status_.doubt_copy();
+      status_.copy_doubted = true;
       return true;
     });
   }

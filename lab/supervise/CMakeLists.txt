@@ -1,0 +1,1 @@
+kestrel_part(supervise LINKS kestrel_cluster)

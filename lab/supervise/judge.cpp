@@ -1,0 +1,110 @@
+#include "lab/supervise/judge.h"
+
+namespace kestrel::lab::supervise {
+namespace {
+
+std::optional<Stop> stop_named_by(const Machine& machine) {
+  const auto says = [&](std::string_view words) {
+    return machine.core && machine.core->status().description.find(words) != std::string::npos;
+  };
+  if (says("no server has a log")) return Stop::kNoLog;
+  if (says("have lost their logs")) return Stop::kLostLogs;
+  return says("is an old copy") ? std::optional(Stop::kUnprovenDisk) : std::nullopt;
+}
+
+}  // namespace
+
+bool Judge::is_open(std::size_t server) const {
+  const Machine& machine = world_.machines[server];
+  return world_.is_awake(server) && machine.member && machine.core->is_open();
+}
+
+std::size_t Judge::count(Machine::Harm harm) const {
+  return std::ranges::count(world_.machines, harm, &Machine::harm);
+}
+
+void Judge::acknowledge() {
+  for (std::size_t server = 0; server < world_.size(); ++server) {
+    if (!is_open(server)) continue;
+    const std::shared_ptr<const Seed>& seed = world_.machines[server].disk.newest->seed;
+    if (opened_.try_emplace(seed->generation, seed).first->second != seed)
+      violation_ = fmt::format("generation {} has opened twice", seed->generation);
+    const std::vector<std::uint64_t>& writes = world_.machines[server].member->applied.writes;
+    claims_[server] = {seed, writes.size()};
+    if (writes.size() > shown_.version) shown_ = {writes.size(), writes.back()};
+    const auto holds = [&](const Claim& claim) { return claim.seed == seed && claim.held >= writes.size(); };
+    if (writes.size() <= last_.version ||
+        std::cmp_less(std::ranges::count_if(claims_, holds), cluster::majority_of(world_.size())))
+      continue;
+    last_ = {writes.size(), writes.back()};
+    if (seed != latest_seed_ && !latest_seed_->contents.holds(last_))
+      violation_ = fmt::format("generation {} acknowledges beside a later one", seed->generation);
+  }
+}
+
+void Judge::see_seed(const std::shared_ptr<const Seed>& seed, const cluster::MemberStatuses& statuses) {
+  latest_seed_ = seed;
+  const std::size_t old = count(Machine::Harm::kOld);
+  const bool is_past_one_copy = old > 0 && (world_.size() == 1 || count(Machine::Harm::kEmpty) > 0);
+  std::string fault;
+  if (!seed->contents.holds(last_)) {
+    lost_unknowably_ = is_past_one_copy && is_like_a_power_cut(statuses);
+    if (!lost_unknowably_) fault = fmt::format("lacks the acknowledged version {}", last_.version);
+  } else if (is_past_one_copy) {
+    // The disks may hide a whole generation that acknowledged nothing.
+    shown_ = last_;
+    opened_.erase(opened_.lower_bound(seed->generation), opened_.end());
+  } else if (!seed->contents.holds(shown_)) {
+    fault = fmt::format("lacks version {}, which an open log had committed", shown_.version);
+  } else if (opened_.lower_bound(seed->generation) != opened_.end()) {
+    fault = "is no later than one that has opened";
+  }
+  if (!fault.empty()) violation_ = fmt::format("generation {} {}", seed->generation, fault);
+}
+
+/// No disk holds the write, and the one that would have is an old copy. It is a lone server's, or else it is
+/// beside an empty disk, and nothing shows that only those two voted.
+bool Judge::is_like_a_power_cut(const cluster::MemberStatuses& statuses) const {
+  const auto holds = [&](const Machine& machine) {
+    const MemberLog* log = machine.disk.best_log();
+    return log != nullptr && log->contents().holds(last_);
+  };
+  if (std::ranges::any_of(world_.machines, holds)) return false;
+  if (world_.size() != config::kFewestServers) return world_.size() == 1;
+  const cluster::MemberStatus& best = *statuses[*cluster::best_log(statuses)];
+  const auto has_promised_later = [&](const auto& each) {
+    return each && each->promise.generation > best.position->generation;
+  };
+  return best.voters.latest.count() == world_.size() || best.position->generation == 0 ||
+         std::ranges::any_of(statuses, has_promised_later);
+}
+
+std::optional<Stop> Judge::stop() const {
+  const std::optional<Stop> first = stop_named_by(world_.machines.front());
+  const auto agrees = [&](const Machine& machine) { return stop_named_by(machine) == first; };
+  return std::ranges::all_of(world_.machines, agrees) ? first : std::nullopt;
+}
+
+bool Judge::allows(Stop stop) const {
+  const std::size_t harmed = world_.size() - count(Machine::Harm::kNone);
+  if (stop == Stop::kNoLog) return harmed == world_.size();
+  if (harmed > 1) return true;
+  if (stop == Stop::kLostLogs || harmed == 0 || world_.size() != config::kFewestServers) return false;
+  // One lost log stops three servers only if the best log has at most one voter besides.
+  cluster::MemberStatuses statuses;
+  cluster::ServerSet sound;
+  for (const Machine& machine : world_.machines) {
+    sound[statuses.size()] = machine.harm == Machine::Harm::kNone;
+    statuses.emplace_back(machine.core->status());
+  }
+  return (statuses[*cluster::best_log(statuses)]->voters.latest & sound).count() <= 1;
+}
+
+bool Judge::all_hold(Version version) const {
+  for (std::size_t server = 0; server < world_.size(); ++server) {
+    if (!is_open(server) || !world_.machines[server].member->applied.holds(last_)) return false;
+  }
+  return last_.version >= version;
+}
+
+}  // namespace kestrel::lab::supervise

@@ -1,0 +1,245 @@
+#include "lab/supervise/story.h"
+
+#include <ranges>
+
+#include "lab/supervise/judge.h"
+#include "lab/supervise/process.h"
+
+namespace kestrel::lab::supervise {
+namespace {
+
+using Harm = Machine::Harm;
+
+constexpr Duration kTick = std::chrono::milliseconds(10);
+constexpr Duration kStormSpan = std::chrono::seconds(60);
+constexpr Duration kAftermath = std::chrono::milliseconds(500);
+constexpr Duration kHealingPatience = std::chrono::seconds(30);
+/// A status that asks for an operator counts once it has stood for this long.
+constexpr Duration kStopSpan = std::chrono::seconds(2);
+
+bool is_starting(const Machine& machine) { return machine.member && !machine.core->is_open(); }
+
+class Story {
+ public:
+  Story(std::size_t servers, std::uint64_t seed)
+      : world_{generate::Random(seed, servers), std::vector<Machine>(servers)},
+        most_spoiled_(world_.random.below(cluster::majority_of(servers) + 1)),
+        fault_gap_(spread(1.5, 10)),
+        longest_fault_(seconds(spread(1, 60))),
+        processes_(servers),
+        start_at_(servers),
+        copies_(servers) {
+    world_.tell = [this](std::size_t server, const std::string& event) {
+      outcome_.transcript +=
+          fmt::format("{:7.2f} {}: {}\n", seconds(world_.now - began_), name_of(server), event);
+    };
+    world_.judge_seed = [this](const std::shared_ptr<const Seed>& begun,
+                               const cluster::MemberStatuses& statuses) {
+      const bool all_answer =
+          std::ranges::all_of(statuses, [](const auto& each) { return each.has_value(); });
+      ++outcome_.tally[all_answer ? "seeds" : "seeds without a silent server"];
+      judge_.see_seed(begun, statuses);
+    };
+  }
+
+  Outcome play() {
+    run_until(kStormSpan, [&] {
+      // One fault often follows close on another, and more come while a member starts.
+      const bool is_delicate =
+          world_.now < struck_at_ + kAftermath || std::ranges::any_of(world_.machines, is_starting);
+      if (world_.random.chance((is_delicate ? 3 : 1) * seconds(kTick) / seconds(fault_gap_))) make_fault();
+      return false;
+    });
+    outcome_.tally["writes acknowledged among faults"] = judge_.acknowledged();
+    mend_all();
+    demand_progress();
+    if (judge_.lost_unknowably()) ++outcome_.tally["losses that look like a power cut"];
+    if (!judge_.violation().empty()) outcome_.violation = judge_.violation();
+    return std::move(outcome_);
+  }
+
+ private:
+  /// Each order of magnitude of seconds is as likely as any other.
+  Duration spread(double least, double most) {
+    return from_seconds(least * std::pow(most / least, world_.random.unit()));
+  }
+
+  [[nodiscard]] bool is_over() const { return judge_.lost_unknowably() || !judge_.violation().empty(); }
+
+  /// Says whether it was done in time.
+  bool run_until(Duration patience, const std::function<bool()>& done) {
+    for (const Instant deadline = world_.now + patience; world_.now < deadline && !is_over();
+         world_.now += kTick) {
+      if (done()) return true;
+      tick();
+    }
+    return false;
+  }
+
+  void tick() {
+    for (std::size_t server = 0; server < world_.size(); ++server) {
+      std::optional<Process>& process = processes_[server];
+      if (!process && world_.now >= start_at_[server]) process.emplace(world_, etcd_, server);
+      if (process) process->step();
+    }
+    std::erase_if(world_.late_calls, [&](const World::LateCall& call) {
+      if (world_.machines[call.to].starts != call.starts) return true;
+      const bool arrives = world_.hears(call.from, call.to) && world_.random.chance(0.05);
+      if (arrives) call.take();
+      return arrives;
+    });
+    const std::size_t origin = world_.random.below(world_.size());
+    if (world_.is_awake(origin) && world_.machines[origin].core->is_open() && world_.random.chance(0.3))
+      etcd_.propose(origin, {Entry::Kind::kWrite, world_.unique_number()});
+    etcd_.step();
+    judge_.acknowledge();
+  }
+
+  void note(std::size_t server, const std::string& fault) {
+    ++outcome_.tally[fault];
+    world_.tell(server, "FAULT: " + fault);
+  }
+
+  /// It strikes one server, several at once, or just those whose members run.
+  void make_fault() {
+    struck_at_ = world_.now;
+    const int kind = world_.random.between(0, 9);
+    const std::size_t first = world_.random.below(world_.size());
+    const double share = std::max(0.0, 3 * world_.random.unit() - 1.5);
+    const bool aims = world_.random.chance(0.15);
+    for (std::size_t server = 0; server < world_.size(); ++server) {
+      if (aims ? world_.machines[server].member.has_value() : server == first || world_.random.chance(share))
+        strike(server, kind);
+      if (world_.random.chance(0.3)) copies_[server].push_back(world_.machines[server].disk);
+    }
+  }
+
+  void strike(std::size_t server, int kind) {
+    Machine& machine = world_.machines[server];
+    const Instant until = world_.now + spread(0.05, longest_fault_);
+    switch (kind) {
+      case 0:
+        machine.member.reset();
+        return note(server, "its member dies");
+      case 1:
+        machine.paused_until = until;
+        return note(server, "pause");
+      case 2:
+        machine.lags_until = until;
+        return note(server, "lag");
+      case 3:
+        machine.cut_until.fill(until);
+        return note(server, "cut off");
+      case 4:
+        machine.cut_until.at(world_.random.below(world_.size())) = until;
+        return note(server, "one link is cut");
+      case 5:
+      case 6:
+        end(server, until);
+        return note(server, "crash");
+      default:
+        end(server, until);
+        machine.dark_until = until;
+        note(server, "reboot");
+        if (kind > 7) spoil(server);
+    }
+  }
+
+  void end(std::size_t server, Instant until) {
+    processes_[server].reset();
+    start_at_[server] = until;
+    world_.machines[server].paused_until = {};
+  }
+
+  void spoil(std::size_t server) {
+    Machine& machine = world_.machines[server];
+    const auto others = [&](Harm harm) { return judge_.count(harm) - (machine.harm == harm ? 1 : 0); };
+    if (others(Harm::kEmpty) + others(Harm::kOld) >= most_spoiled_) return;
+    const std::vector<Disk>& copies = copies_[server];
+    if (others(Harm::kOld) == 0 && !copies.empty() && world_.random.chance(0.6)) {
+      machine.disk = world_.random.favourite(std::views::reverse(copies));
+      machine.harm = Harm::kOld;
+      return note(server, "old disk");
+    }
+    machine.disk = {};
+    machine.harm = Harm::kEmpty;
+    note(server, "empty disk");
+  }
+
+  void mend_all() {
+    world_.stormy = false;
+    for (std::size_t server = 0; server < world_.size(); ++server) {
+      Machine& machine = world_.machines[server];
+      machine.dark_until = machine.paused_until = machine.lags_until = start_at_[server] = {};
+      machine.cut_until = {};
+      world_.tell(server, "MENDED");
+    }
+  }
+
+  /// Gives the stop, if the servers ask for an operator instead of going on.
+  std::optional<Stop> await_progress() {
+    const Version wanted = judge_.acknowledged() + 1;
+    Instant unasked_at = world_.now;
+    const bool settled = run_until(kHealingPatience, [&] {
+      if (!judge_.stop()) unasked_at = world_.now;
+      return judge_.all_hold(wanted) || world_.now - unasked_at > kStopSpan;
+    });
+    if (settled && !judge_.stop()) ++outcome_.tally["healed"];
+    if (!settled && !is_over()) outcome_.violation = "no progress, and no known stop";
+    return settled ? judge_.stop() : std::nullopt;
+  }
+
+  void demand_progress() {
+    const std::optional<Stop> stop = await_progress();
+    if (!stop) return;
+    if (!judge_.allows(*stop)) outcome_.violation = "it asks for an operator needlessly";
+    if (*stop != Stop::kUnprovenDisk) return void(++outcome_.tally["stops that need a recovery"]);
+    ++outcome_.tally["stops that ask whether a disk is old"];
+    if (judge_.count(Harm::kOld) > 0) return;
+    replace_the_empty();
+    mend_all();
+    if (await_progress()) outcome_.violation = "the operator's word did not end the stop";
+  }
+
+  /// As the status advises, with `kestrel replace --confirm-off`.
+  void replace_the_empty() {
+    const std::string advice = world_.machines.front().core->status().description;
+    const std::size_t from = advice.find("kestrel replace");
+    const std::string named = advice.substr(from, advice.find("--confirm-off") - from);
+    std::vector<std::string> off;
+    for (std::size_t server = 0; server < world_.size(); ++server) {
+      if (named.find(" " + name_of(server) + " ") == std::string::npos) continue;
+      end(server, Instant::max());
+      off.push_back(name_of(server));
+      note(server, "confirmed off");
+    }
+    run_until(kHealingPatience, [&] {
+      for (Machine& machine : world_.machines) {
+        if (machine.core && machine.core->is_open()) return true;
+        for (const std::string& name : off) {
+          if (machine.core) machine.core->excuse(name, world_.now);
+        }
+      }
+      return false;
+    });
+  }
+
+  World world_;
+  Etcd etcd_{world_};
+  Judge judge_{world_};
+  Instant began_ = world_.now;
+  Instant struck_at_;
+  std::size_t most_spoiled_;  ///< Disks at one time, of which one at most is old.
+  Duration fault_gap_;        ///< On average.
+  double longest_fault_;      ///< In seconds.
+  std::vector<std::optional<Process>> processes_;
+  std::vector<Instant> start_at_;
+  std::vector<std::vector<Disk>> copies_;
+  Outcome outcome_;
+};
+
+}  // namespace
+
+Outcome play_story(std::size_t servers, std::uint64_t seed) { return Story(servers, seed).play(); }
+
+}  // namespace kestrel::lab::supervise
