@@ -11,6 +11,7 @@ import pytest
 import redis
 
 from harness import ROOT, Feed, wait_until
+from rig.feed import serial_of
 from publisher_rig import admits, publisher
 from rig.programs import kestrel
 from terminal_daemon import Daemon
@@ -48,7 +49,10 @@ def change_all_authority(feed, folder):
     for server in feed.servers:
         shutil.copy(folder / "signing.key", server.bundle)
         server.process.send_signal(signal.SIGHUP)
-    wait_until(lambda: all(each.status()["air"]["key_serial"] == 2 for each in feed.servers), "the new key")
+    serial = serial_of(folder / "signing.key")
+    wait_until(
+        lambda: all(each.status()["air"]["key_serial"] == serial for each in feed.servers), "the new key"
+    )
     feed.wait_until_healthy()
     seats(feed, "prepare", "--root", feed.folder / "root.key")
     for packages in ({1: "*", 2: "*"}, {1: "*"}):

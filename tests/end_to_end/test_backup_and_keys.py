@@ -3,6 +3,7 @@
 import re
 import shutil
 import signal
+import tomllib
 import time
 
 import pytest
@@ -12,6 +13,9 @@ from harness import DEADLINE_S, KESTREL, kestrel, wait_until
 from one_price import bid_of, read_bid, watching
 from rig.programs import running
 from server_rig import standbys
+from rig.feed import serial_of
+from rig.programs import run
+from test_server_machine_faults import with_wall_clock
 
 
 def test_a_restore_takes_terminals_back_to_the_backup_under_a_higher_lineage(make_feed, tmp_path):
@@ -70,7 +74,8 @@ def test_terminals_follow_a_new_signing_key_whether_listening_or_asleep(make_fee
     read_bid(feed, tmp_path / "sleeping")
     for name in ["skipped.key", "new.key"]:
         rotated = kestrel("rotate-key", "--root", feed.folder / "root.key", "--out", tmp_path / name)
-    assert "serial 3" in rotated.stdout
+    serial = serial_of(tmp_path / "new.key")
+    assert f"serial {serial} " in rotated.stdout and serial > serial_of(tmp_path / "skipped.key")
 
     with watching(feed, tmp_path) as answers:
         wait_until(answers, "a first answer")
@@ -78,16 +83,33 @@ def test_terminals_follow_a_new_signing_key_whether_listening_or_asleep(make_fee
             shutil.copy(tmp_path / "new.key", server.bundle / "signing.key")
             server.process.send_signal(signal.SIGHUP)
         wait_until(
-            lambda: all(server.status()["air"]["key_serial"] == 3 for server in feed.servers), "the new key"
+            lambda: all(server.status()["air"]["key_serial"] == serial for server in feed.servers),
+            "the new key",
         )
         feed.redis().hset("K0001", "bid", "4.00")
         wait_until(lambda: bid_of(answers()[-1]) == "4.00", "the update")
     assert bid_of(read_bid(feed, tmp_path / "sleeping")) == "4.00"
 
 
-def rotate(feed, file):
-    kestrel("rotate-key", "--root", feed.folder / "root.key", "--out", file)
+def rotate_without_a_clock(root, file, *options):
+    """An offline machine with a flat battery counts on from the serial in its copy of the root key."""
+    (clock := file.with_name("clock")).write_text("-200y\n")
+    run(*with_wall_clock(clock), KESTREL, "rotate-key", "--root", root, "--out", file, *options)
     return file
+
+
+def rotate(feed, file):
+    return rotate_without_a_clock(feed.folder / "root.key", file)
+
+
+def test_an_old_copy_of_the_root_key_makes_a_later_key(make_feed, tmp_path):
+    root = make_feed(start=False).folder / "root.key"
+    old_root = shutil.copy(root, tmp_path)
+    (clock := tmp_path / "clock").write_text("-1h\n")
+    for name in ("second.key", "third.key"):
+        run(*with_wall_clock(clock), KESTREL, "rotate-key", "--root", root, "--out", tmp_path / name)
+    kestrel("rotate-key", "--root", old_root, "--out", tmp_path / "fourth.key")
+    assert serial_of(tmp_path / "fourth.key") > serial_of(tmp_path / "third.key")
 
 
 def test_a_rotation_through_a_link_leaves_no_copy_of_the_root_key(make_feed, tmp_path):
@@ -95,9 +117,7 @@ def test_a_rotation_through_a_link_leaves_no_copy_of_the_root_key(make_feed, tmp
     link.symlink_to(make_feed().folder / "root.key")
     kestrel("rotate-key", "--root", link, "--out", tmp_path / "new.key")
     assert link.is_symlink()
-    assert (
-        "serial 3" in kestrel("rotate-key", "--root", link.resolve(), "--out", tmp_path / "next.key").stdout
-    )
+    assert tomllib.loads(link.resolve().read_text())["last_serial"] == serial_of(tmp_path / "new.key")
 
 
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM])
@@ -244,7 +264,7 @@ def test_a_key_from_an_old_copy_of_the_root_key_is_refused_aloud(make_feed, tmp_
         # A key retires those before it only once it is committed, as it is by the time a write is.
         server.redis().hset("K0001", "bid", serial)
 
-    kestrel("rotate-key", "--root", old_root, "--out", tmp_path / "stale.key")
+    rotate_without_a_clock(old_root, tmp_path / "stale.key")
     install(tmp_path / "stale.key", server)
     wait_until(lambda: "keeping the old settings" in server.log.read_text(), "the refusal")
     status = kestrel("status", server.config, check=False)
@@ -252,7 +272,7 @@ def test_a_key_from_an_old_copy_of_the_root_key_is_refused_aloud(make_feed, tmp_
     assert f"--above-serial {serial}" in status.stdout
     server.redis().hset("K0001", "bid", "4.00")
 
-    kestrel("rotate-key", "--root", old_root, "--above-serial", serial, "--out", tmp_path / "good.key")
+    rotate_without_a_clock(old_root, tmp_path / "good.key", "--above-serial", serial)
     install(tmp_path / "good.key", server)
     wait_until(lambda: server.status()["air"]["key_serial"] == serial + 1, "the good key")
     feed.wait_until_healthy()
@@ -268,7 +288,7 @@ def feed_with_an_outdated_key(make_feed, tmp_path, rotations):
         install(rotate(feed, tmp_path / f"{serial}.key"), server)
         wait_until(lambda s=serial: server.status()["air"]["key_serial"] == s, "the new key")
         server.redis().hset("K0001", "bid", serial)
-    kestrel("rotate-key", "--root", old_root, "--out", tmp_path / "stale.key")
+    rotate_without_a_clock(old_root, tmp_path / "stale.key")
     return feed, tmp_path / "stale.key"
 
 
@@ -355,6 +375,19 @@ def test_a_key_that_is_overwritten_in_a_stop_is_not_lost(make_feed, tmp_path):
     install(stale, server)
     server.start()
     await_spare_key(server, 3)
+
+
+def test_a_start_refuses_another_key_under_the_serial_in_use(make_feed, tmp_path):
+    feed, twin = feed_with_an_outdated_key(make_feed, tmp_path, rotations=1)
+    server = feed.servers[0]
+    wait_until((server.bundle / "signing.key.spare").exists, "the spare key")
+    server.stop()
+    install(twin, server)
+    server.start()
+    await_spare_key(server, 2)
+    assert "serial 2 is another key's" in kestrel("status", server.config, check=False).stdout
+    install(rotate(feed, tmp_path / "later.key"), server)
+    feed.wait_until_healthy()
 
 
 def await_spare_key(server, serial):

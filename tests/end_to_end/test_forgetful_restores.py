@@ -35,21 +35,25 @@ def test_a_certificate_that_was_revoked_after_the_backup_stays_revoked(make_feed
         pytest.fail("it lists the members")
 
 
-@known_fault("only the lost disk knew of that channel")
+def refusal_of(feed, backup, *options):
+    done = kestrel("restore", "--config", feed.servers[0].config, backup, "--no-login", *options, check=False)
+    assert done.returncode == 1
+    return done.stderr
+
+
 def test_a_seat_gets_no_key_that_a_split_after_the_backup_took_from_it(make_feed, tmp_path):
-    feed = make_feed("--encrypted")
-    backup = back_up(feed, tmp_path / "backup")
+    feed, printed = make_feed("--encrypted"), tmp_path / "printed.csv"
+    earlier = back_up(feed, tmp_path / "earlier")
     kestrel("add-channel", "options", "K02", "--config", feed.servers[0].config)
-    seats(feed, "apply", current := write_list(tmp_path, {1: "rest"}))
-    file = install(feed, tmp_path, 1)
-    with Daemon(feed, tmp_path / "before", file) as daemon:
-        await_reading(daemon, [100, "not_entitled", 30000])
+    seats(feed, "apply", plain := write_list(tmp_path, {1: "rest", 2: ""}))
+    file, later = install(feed, tmp_path, 1), back_up(feed, tmp_path / "later")
+    printed.write_text(seats(feed, "list").stdout)
     lose(*feed.servers)
-    feed.restore(backup, "--seats", current)
+    assert "--confirm-channels" in refusal_of(feed, earlier, "--seats", plain)
+    assert "lacks the channels options" in refusal_of(feed, earlier, "--seats", printed, "--confirm-channels")
+    kestrel("restore", "--config", feed.servers[0].config, later, "--no-login", "--seats", printed)
     with Daemon(feed.start(), tmp_path / "after", file) as daemon:
-        volumes = wait_until(lambda: isinstance(read := reading(daemon), list) and read, "an answer")
-    if volumes[1] == 20000:
-        pytest.fail("it reads the option")
+        await_reading(daemon, [100, "not_entitled", 30000])
 
 
 def refusal_of_a_write(server):
@@ -121,10 +125,20 @@ def test_a_rebuild_keeps_a_witness_behind_its_destination_or_is_refused(make_fee
     assert witnesses_of(rebuilt) == witnesses_of(first.servers[0])
 
 
-@known_fault("the servers need that secret, and a backup is not encrypted")
 def test_a_backup_does_not_hold_the_secret_of_every_seat(make_feed, tmp_path):
     feed = make_feed("--encrypted")
     root = tomllib.loads((feed.folder / "root.key").read_text())
     master = hashed(bytes.fromhex(root["root_seed"]), "seats", int(root["feed_id"], 16))
-    if master in back_up(feed, tmp_path / "backup").read_bytes():
-        pytest.fail("it holds the master")
+    seats(feed, "apply", current := write_list(tmp_path, {1: "*", 2: ""}))
+    file, backup = install(feed, tmp_path, 1), back_up(feed, tmp_path / "backup")
+    assert master not in backup.read_bytes()
+
+    # The running server has it, and otherwise the root key does.
+    feed.restore(backup, "--seats", current, "--key-serial", 1)
+    with Daemon(feed, tmp_path / "first", file) as daemon:
+        await_reading(daemon, [100, 20000, 30000])
+    lose(*feed.servers)
+    assert "root.key as --root" in refusal_of(feed, backup, "--seats", current, "--key-serial", 1)
+    feed.restore(backup, "--seats", current)
+    with Daemon(feed.start(), tmp_path / "second", file) as daemon:
+        await_reading(daemon, [100, 20000, 30000])

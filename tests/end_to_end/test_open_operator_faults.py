@@ -12,6 +12,7 @@ import pytest
 import redis
 
 from harness import KESTREL, RECORDS, kestrel, wait_until
+from rig.feed import serial_of
 from rig.programs import running
 from terminal_daemon import Daemon
 from test_old_disks import offered_version
@@ -152,7 +153,7 @@ def test_a_reunion_with_servers_whose_key_is_retired_leaves_the_feed_running(mak
         server.kill()
     command(survivor, "survive", "--confirm-off", "s1,s2")
     kestrel("rotate-key", "--root", feed.folder / "root.key", "--out", tmp_path / "key")
-    change_key(survivor, tmp_path / "key", 2)
+    change_key(survivor, tmp_path / "key")
     for server in lost:
         shutil.rmtree(server.data)
     feed.start_around(survivor)
@@ -197,21 +198,21 @@ def test_a_file_with_no_key_of_the_feed_ends_no_silence(make_feed, tmp_path):
 def test_a_rebuild_beside_the_old_bundles_makes_no_retired_key(make_feed, tmp_path):
     first = make_feed()
     server, offline = first.servers[0], shutil.copy(first.folder / "root.key", tmp_path)
-    for name in ("second", "third"):
-        kestrel("rotate-key", "--root", offline, "--out", tmp_path / name)
-    change_key(server, tmp_path / "third", 3)
+    # Above the clock, so that only the old bundles can tell the rebuild of it.
+    kestrel("rotate-key", "--root", offline, "--above-serial", 10**9, "--out", tmp_path / "later")
+    change_key(server, tmp_path / "later")
     assert "1.25" in kestrel("read", "K0001", "--config", first.terminal_config).stdout
     first.kill()
     feed = make_feed("--root", first.folder / "root.key")
     wait_until(lambda: accepts(feed.servers[0]), "a write")
-    if feed.broadcaster().status()["air"]["key_serial"] < 3:
+    if feed.broadcaster().status()["air"]["key_serial"] <= serial_of(tmp_path / "later"):
         pytest.fail("the write is acknowledged under a key that the terminal refuses")
 
 
-def change_key(server, file, serial):
+def change_key(server, file):
     shutil.copy(file, server.bundle / "signing.key")
     server.process.send_signal(signal.SIGHUP)
-    wait_until(lambda: server.status().get("air", {}).get("key_serial") == serial, "the new key")
+    wait_until(lambda: server.status().get("air", {}).get("key_serial") == serial_of(file), "the new key")
 
 
 def test_a_rebuild_with_the_first_servers_lets_no_removed_one_back_in(make_feed, tmp_path):

@@ -16,4 +16,4 @@ def test_a_rotation_is_refused_while_another_has_the_root_key(make_feed, tmp_pat
     os.close(other)
     assert refused.returncode == 1 and "in use by another process" in refused.stderr
     assert root.read_bytes() == before and not (tmp_path / "signing.key").exists()
-    assert "serial 2" in kestrel(*rotate).stdout
+    assert kestrel(*rotate).stdout.startswith("Wrote the signing key") and root.read_bytes() != before

@@ -22,6 +22,11 @@ def seats(feed, *words, **options):
     return kestrel("seats", *words, "--config", feed.servers[0].config, **options)
 
 
+def listed_seats(feed):
+    """Without the column of the channels' prefixes."""
+    return [line.rpartition(",")[0] for line in seats(feed, "list").stdout.splitlines()[1:]]
+
+
 def write_list(folder, packages):
     lines = [f"{seat},{channels},\n" for seat, channels in packages.items()]
     (folder / "seats.csv").write_text("seat,channels,last_day\n" + "".join(lines))
@@ -144,7 +149,7 @@ def test_a_restore_revives_no_seat(make_feed, tmp_path):
     assert "--seats" in refused.stderr
     feed.restore(tmp_path / "backup", "--seats", current)
     used = [f"{seat},,,cut off" for seat in range(2, 14)]
-    assert seats(feed, "list").stdout.splitlines()[1:] == ["1,*,,entitled", *used, "20,*,,entitled"]
+    assert listed_seats(feed) == ["1,*,,entitled", *used, "20,*,,entitled"]
     for seat, expected in {20: [100, 20000, 30000], 2: "not_entitled"}.items():
         with Daemon(feed, tmp_path / f"state{seat}", files[seat]) as daemon:
             await_reading(daemon, expected)
@@ -171,7 +176,7 @@ def test_a_restore_to_empty_disks_learns_of_the_seats_from_the_root_key(make_fee
     assert "AIR IS CLEAR" in feed.restore(*restore, "--clear-air", "--dry-run")
     assert "only prepared" in kestrel("restore", "--config", config, *restore, check=False).stderr
     assert "The air is encrypted" in feed.restore(*restore, "--encrypted")
-    assert seats(feed.start(), "list").stdout.splitlines()[1:] == ["1,*,,entitled"]
+    assert listed_seats(feed.start()) == ["1,*,,entitled"]
 
 
 def test_the_commands_can_fetch_half_a_million_seats(make_feed, tmp_path):

@@ -18,6 +18,10 @@ from rig import programs
 from rig.programs import DEADLINE_S, Failure, kestrel, vouching, wait_until
 
 
+def serial_of(signing_key: Path) -> int:
+    return int(tomllib.loads(signing_key.read_text())["serial"])
+
+
 class Server:
     """One `kestrel serve`, in a process group with its etcd member."""
 

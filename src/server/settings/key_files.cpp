@@ -24,13 +24,7 @@ wire::SigningKey read_key(const ServerConfig& server, const std::filesystem::pat
   return key;
 }
 
-}  // namespace
-
-wire::SigningKey read_signing_key(const ServerConfig& server) {
-  return read_key(server, server.signing_key_file);
-}
-
-wire::SigningKey read_best_signing_key(const ServerConfig& server) {
+wire::SigningKey read_installed_or_kept_key(const ServerConfig& server) {
   if (!exists(server.kept_key_file())) return read_signing_key(server);
   const auto read_or_none = [&](const std::filesystem::path& file) {
     try {
@@ -44,6 +38,19 @@ wire::SigningKey read_best_signing_key(const ServerConfig& server) {
   if (kept.serial == 0) return read_signing_key(server);
   const wire::SigningKey installed = read_or_none(server.signing_key_file);
   return installed.serial > kept.serial ? installed : kept;
+}
+
+}  // namespace
+
+wire::SigningKey read_signing_key(const ServerConfig& server) {
+  return read_key(server, server.signing_key_file);
+}
+
+wire::SigningKey read_best_signing_key(const ServerConfig& server) {
+  const wire::SigningKey found = read_installed_or_kept_key(server);
+  const wire::SigningKey spare = read_spare_signing_key(server);
+  // Another key under the serial in use would retire nothing, though the operator believes that it has.
+  return spare.serial == found.serial ? spare : found;
 }
 
 wire::SigningKey read_spare_signing_key(const ServerConfig& server) try {

@@ -19,7 +19,7 @@ struct RootKey {
 /// Refuses one that the feed's root has not certified, whose serial would retire the true key.
 wire::SigningKey read_signing_key(const ServerConfig& server);
 /// The same, unless the server has kept a key that this one overwrote, and this one is no later or cannot be
-/// used.
+/// used, or the server has used another key under its serial.
 wire::SigningKey read_best_signing_key(const ServerConfig& server);
 /// The last that the server held while it was the feed's current one. Its serial is 0 if there is none.
 wire::SigningKey read_spare_signing_key(const ServerConfig& server);

@@ -17,6 +17,7 @@ struct OperatorsWord {
   bool no_login = false;               ///< The feed has never had a publisher.
   std::filesystem::path seat_list;
   bool lists_used_numbers = false;    ///< That list has every number that has had a seat.
+  bool channels_unchanged = false;    ///< No keys have moved between channels since the state was saved.
   std::size_t confirmed_returns = 0;  ///< Of seats that have been cut off.
   bool encrypted = false;
   bool clear_air = false;

@@ -7,6 +7,8 @@
 #include "base/os/scratch_folder.h"
 #include "server/peers/peer_calls.h"
 #include "server/sequencer/server_state.h"
+#include "tools/admin/seat_changes.h"
+#include "tools/importer/row_lots.h"
 
 namespace kestrel::admin {
 namespace {
@@ -33,6 +35,19 @@ std::filesystem::path fetch_fresh_checkpoint(const settings::ServerConfig& confi
   throw InputError("no server could give a backup:" + reasons);
 }
 
+/// Rewrites the file if it has any, and gives what it then holds.
+checkpoint::Checkpoint without_secrets(const std::filesystem::path& file, FeedId feed) {
+  {
+    checkpoint::Checkpoint whole = read_backup(file, feed);
+    sequencer::ServerState state = sequencer::decode_server_state(whole.server_state);
+    if (!state.seats.exists()) return whole;
+    forget_secrets(state.seats);
+    whole.server_state = sequencer::encode_server_state(state);
+    checkpoint::write_checkpoint(file, whole, importer::on_all_cores());
+  }
+  return read_backup(file, feed);
+}
+
 }  // namespace
 
 checkpoint::Checkpoint take_backup(const settings::ServerConfig& config, const std::filesystem::path& file,
@@ -40,7 +55,7 @@ checkpoint::Checkpoint take_backup(const settings::ServerConfig& config, const s
   const std::filesystem::path folder = absolute(file).parent_path();
   const os::ScratchFolder scratch(folder);
   const std::filesystem::path fetched = fetch_fresh_checkpoint(config, scratch.path(), stop);
-  checkpoint::Checkpoint backup = read_backup(fetched, config.feed);
+  checkpoint::Checkpoint backup = without_secrets(fetched, config.feed);
   permissions(fetched, static_cast<std::filesystem::perms>(os::kPrivateFile));
   rename(fetched, file);
   os::sync_folder(folder);
@@ -49,7 +64,7 @@ checkpoint::Checkpoint take_backup(const settings::ServerConfig& config, const s
 
 checkpoint::Checkpoint live_state(const settings::ServerConfig& config) {
   const os::ScratchFolder scratch;
-  return take_backup(config, scratch.path() / "present", {});
+  return read_backup(fetch_fresh_checkpoint(config, scratch.path(), {}), config.feed);
 }
 
 checkpoint::Checkpoint read_backup(const std::filesystem::path& file, FeedId feed) {

@@ -9,10 +9,11 @@
 namespace kestrel::admin {
 
 /// Writes a checked copy of all that was committed before the call, from the first server that can give it.
+/// It leaves out the seats' secrets.
 checkpoint::Checkpoint take_backup(const settings::ServerConfig& config, const std::filesystem::path& file,
                                    const std::stop_token& stop);
 
-/// What such a backup would hold. It passes through a scratch folder.
+/// What such a backup would hold, and those secrets. It passes through a scratch folder.
 checkpoint::Checkpoint live_state(const settings::ServerConfig& config);
 
 /// Reads a backup or a checkpoint whole. Throws InputError if it is damaged or belongs to another feed.

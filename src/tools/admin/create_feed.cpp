@@ -125,10 +125,7 @@ class FeedWriter {
     notes_.revoke(remains.certificates);
     if (has_authority_beside(word.root_file)) keep_authority(word.root_file.parent_path());
     lineage_ = cluster::lineage_after(std::max(settled.heard.lineage, remains.lineage), os::wall_now());
-    // Another copy of the root key may have certified later keys, but hardly one in every minute.
-    const auto minute =
-        static_cast<std::uint32_t>(os::wall_now().time_since_epoch() / std::chrono::minutes(1));
-    signing_key_ = next_signing_key(word.root_file, std::max(settled.heard.key_serial, minute));
+    signing_key_ = next_signing_key(word.root_file, settled.heard.key_serial);
     root_ = change_root_key(word.root_file,
                             [&](settings::RootKey& key) { key.has_seats |= state_.seats.exists(); });
     state_.controls.key_serial = signing_key_.serial;
@@ -293,8 +290,12 @@ settings::RootKey change_root_key(const fs::path& root_file,
 }
 
 wire::SigningKey next_signing_key(const fs::path& root_file, std::uint32_t above) {
-  const settings::RootKey root = change_root_key(
-      root_file, [&](settings::RootKey& key) { key.last_serial = std::max(key.last_serial, above) + 1; });
+  // Another copy of the root key may have certified later keys, but hardly one in every minute.
+  const auto minute = static_cast<std::uint32_t>(
+      std::max<std::int64_t>(os::wall_now().time_since_epoch() / std::chrono::minutes(1), 0));
+  const settings::RootKey root = change_root_key(root_file, [&](settings::RootKey& key) {
+    key.last_serial = std::max({key.last_serial, above, minute}) + 1;
+  });
   return wire::certify(root.seed, root.feed, wire::random_seed(), root.last_serial);
 }
 

@@ -59,8 +59,8 @@ std::filesystem::path root_key_beside(const std::filesystem::path& server_file);
 /// Rewrites the file with what `change` makes of its key, and gives that.
 settings::RootKey change_root_key(const std::filesystem::path& root_file,
                                   const std::function<void(settings::RootKey&)>& change);
-/// Certifies the next signing key, with a serial above `above` too. `root_file` records that serial before
-/// the key exists, so that no two keys share one.
+/// Certifies the next signing key, with a serial from the clock, and above `above` too. `root_file` records
+/// that serial before the key exists, so that no two keys share one.
 wire::SigningKey next_signing_key(const std::filesystem::path& root_file, std::uint32_t above);
 
 /// The server.toml of each bundle in a feed's folder. Throws InputError if there is none.

@@ -37,21 +37,39 @@ ChannelSet undone_channels(const ChannelTable& restored, const ChannelTable& lat
   return undone;
 }
 
-/// The keys of a later channel go back to an earlier one, whose seats were not sold them.
-std::vector<seats::Grant> read_grants(const std::filesystem::path& list, const ChannelTable& restored,
-                                      const ChannelTable& latest, Past past) {
-  const ChannelSet undone = undone_channels(restored, latest);
-  std::vector<seats::Grant> grants =
-      read_seat_list(csv::unpacked_file(list), undone.empty() || past == Past::kRebuilt ? restored : latest);
-  const auto is_limited = [](const seats::Grant& grant) {
+bool has_limited_seat(std::span<const seats::Grant> grants) {
+  return std::ranges::any_of(grants, [](const seats::Grant& grant) {
     return !grant.channels.empty() && grant.channels != ChannelSet::every();
-  };
-  if (undone.empty() || std::ranges::none_of(grants, is_limited)) return grants;
+  });
+}
+
+/// The keys of a later channel go back to an earlier one, whose seats were not sold them.
+void require_sold_channels(const ChannelTable& restored, const ChannelTable& sold) {
+  const ChannelSet undone = undone_channels(restored, sold);
+  if (undone.empty()) return;
   throw InputError(fmt::format(
       "that state lacks the channels {} or some of their keys, so other channels' seats would read those. "
       "Give a list of only the seats that have *. Apply the whole list once the channels are as you want "
       "them",
-      latest.names_of(undone)));
+      sold.names_of(undone)));
+}
+
+/// Unless `latest` is known to be so, the list must say which keys its channels had.
+std::vector<seats::Grant> read_grants(const OperatorsWord& word, const ChannelTable& restored,
+                                      const ChannelTable& latest, Past past, bool knows_channels) {
+  const bool fits = undone_channels(restored, latest).empty();
+  SeatList list =
+      read_seat_list(csv::unpacked_file(word.seat_list), fits || past == Past::kRebuilt ? restored : latest);
+  if (!has_limited_seat(list.grants)) return std::move(list.grants);
+  require_sold_channels(restored, latest);
+  if (knows_channels) return std::move(list.grants);
+  for (const ChannelTable& sold : list.layouts) require_sold_channels(restored, sold);
+  if (!list.layouts.empty() || word.channels_unchanged) return std::move(list.grants);
+  throw InputError(
+      "keys may have moved to another channel since, and seats would read them again. Give a list with the "
+      "column prefixes, as `kestrel seats list` printed it after the last move. To vouch that no channel "
+      "gets "
+      "back keys that had left it, add --confirm-channels");
 }
 
 /// For a feed of whose seats nothing is known.
@@ -116,9 +134,17 @@ std::string settle_seats(const settings::ServerConfig& config, const ChannelTabl
 
   const bool knows_all = std::ranges::any_of(memories, &Memory::is_live);
   seats::SeatChange change = new_seat_change(config);
-  if (word.root && (word.root->has_seats || (!knows_all && !word.seat_list.empty())))
+  if (word.root && (word.root->has_seats || known.exists() || (!knows_all && !word.seat_list.empty())))
     change.master = seats_master(*word.root);
-  if (known.exists()) change.master = known.master;
+  if (has_master(own)) change.master = own.master;
+  for (const Memory& each : memories) {
+    if (has_master(each.state.seats)) change.master = each.state.seats.master;
+  }
+  if (!change.master && known.exists()) {
+    throw InputError(
+        "a backup does not hold the seats' keys, and no server here has them. Give the feed's root.key as "
+        "--root");
+  }
   if (!change.master) {
     require_clear_feed(word, knows_all);
     return "The air is clear, since nothing here knows of any seats.\n";
@@ -135,7 +161,8 @@ std::string settle_seats(const settings::ServerConfig& config, const ChannelTabl
   }
   if (is_unknown) throw InputError("nothing here shows whether the air was encrypted: " + question);
   change.encrypts = was_encrypted || word.encrypted;
-  change.grants = read_grants(word.seat_list, channels, latest->channels, past);
+  const bool knows_channels = knows_all || past == Past::kWhole || past == Past::kOfAnotherFeed;
+  change.grants = read_grants(word, channels, latest->channels, past, knows_channels);
   if (!is_remembered) require_used_numbers(word, change.grants);
   require_confirmed_returns(known, change.grants, word.confirmed_returns);
   own = seats::first_seat_state(change, os::wall_now(), known);

@@ -7,6 +7,14 @@
 #include "server/seats/air_cipher.h"
 
 namespace kestrel::admin {
+namespace {
+
+/// Not a constant, since a release that took it for the master would encrypt under a secret that all know.
+seats::Secret stand_in_master(const seats::SeatState& state) {
+  return cipher::derive(state.seed, "no master", 0);
+}
+
+}  // namespace
 
 seats::SeatChange new_seat_change(const settings::ServerConfig& config) {
   std::uint64_t slowest = config.air.settings.rate_bits_per_second;
@@ -16,6 +24,26 @@ seats::SeatChange new_seat_change(const settings::ServerConfig& config) {
 
 seats::Secret seats_master(const settings::RootKey& root) {
   return cipher::derive(root.seed, "seats", root.feed);
+}
+
+void forget_secrets(seats::SeatState& state) {
+  state.seed = cipher::random_secret();
+  state.master = stand_in_master(state);
+  const auto forget_week = [](seats::Week& week) { week = {week.number, cipher::random_secret()}; };
+  const auto forget_key = [&](seats::AirKey& key) {
+    forget_week(key.week);
+    key.common = cipher::random_secret();
+  };
+  forget_week(state.week);
+  forget_week(state.next_week);
+  state.renewal.reset();
+  state.previous.reset();
+  if (state.current) forget_key(*state.current);
+  for (seats::ComingKey& coming : state.coming) forget_key(coming.key);
+}
+
+bool has_master(const seats::SeatState& state) {
+  return state.exists() && state.master != stand_in_master(state);
 }
 
 SeatDifference compare_seats(const seats::SeatState& state, std::span<const seats::Grant> wanted) {

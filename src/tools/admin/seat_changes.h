@@ -10,6 +10,10 @@ namespace kestrel::admin {
 seats::SeatChange new_seat_change(const settings::ServerConfig& config);
 /// It follows from the root key, so that seats' files outlast a rebuild.
 seats::Secret seats_master(const settings::RootKey& root);
+/// For a backup. All else stays, since a restore draws new secrets, and needs only the master.
+void forget_secrets(seats::SeatState& state);
+/// False without seats, and after forget_secrets().
+bool has_master(const seats::SeatState& state);
 
 struct SeatDifference {
   std::vector<seats::Grant> grants;

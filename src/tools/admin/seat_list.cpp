@@ -1,10 +1,13 @@
 #include "tools/admin/seat_list.h"
 
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <charconv>
+#include <map>
 #include <set>
 
 #include "base/csv/column_name.h"
@@ -18,6 +21,7 @@ namespace {
 using seats::Grant;
 
 constexpr std::string_view kEveryChannel = "*";
+constexpr std::string_view kLayoutColumn = "prefixes";
 
 std::size_t seat_column(const csv::StoredRow& header, std::string_view name) {
   const std::vector<std::size_t> columns = csv::columns_called(header.cells, {&name, 1});
@@ -61,14 +65,50 @@ seats::Day last_day_in(std::string_view cell) {
   return static_cast<seats::Day>(std::chrono::sys_days(day).time_since_epoch().count());
 }
 
+/// As in "rest options=O: options=P:", with a bare name for a channel that has no prefix.
+std::string layout_text(const ChannelTable& channels) {
+  std::map<std::string, ChannelIndex> latest;
+  for (const KeyRoute& route : channels.routes) latest[route.prefix] = route.channel;
+  std::vector<std::string> words;
+  for (const ChannelIndex channel : channels.all()) {
+    const std::size_t before = words.size();
+    for (const auto& [prefix, holder] : latest) {
+      if (holder != channel) continue;
+      const std::string plain = absl::StrReplaceAll(
+          absl::CEscape(prefix), {{" ", "\\040"}, {",", "\\054"}, {";", "\\073"}, {"\\\"", "\\042"}});
+      words.push_back(fmt::format("{}={}", channels.name(channel), plain));
+    }
+    if (words.size() == before) words.emplace_back(channels.name(channel));
+  }
+  return fmt::format("{}", fmt::join(words, " "));
+}
+
+/// Gives nothing for other text.
+std::optional<ChannelTable> layout_in(const std::string& cell) {
+  ChannelTable layout;
+  for (const std::string& word : std::vector<std::string>(absl::StrSplit(cell, ' ', absl::SkipEmpty()))) {
+    const std::string name = word.substr(0, word.find('='));
+    if (layout.names.empty() || layout.names.back() != name) layout.names.push_back(name);
+    if (name == word) continue;
+    KeyRoute& route = layout.routes.emplace_back();
+    route.channel = static_cast<ChannelIndex>(layout.names.size() - 1);
+    if (!absl::CUnescape(word.substr(name.size() + 1), &route.prefix)) return std::nullopt;
+  }
+  if (layout.names.empty() || layout.names.size() > kMaxChannels || layout.routes.size() > kMaxKeyRoutes)
+    return std::nullopt;
+  return layout;
+}
+
 }  // namespace
 
-std::vector<Grant> read_seat_list(csv::TextSource text, const ChannelTable& channels) {
+SeatList read_seat_list(csv::TextSource text, const ChannelTable& channels) {
   csv::RowReader rows(std::move(text));
   const csv::TableRow* row = rows.next();
   const csv::StoredRow header = row != nullptr ? csv::StoredRow::copy_of(*row) : csv::StoredRow();
   const std::array columns{seat_column(header, "seat"), seat_column(header, "channels"),
                            seat_column(header, "last day")};
+  const std::vector<std::size_t> layout_columns = csv::columns_called(header.cells, {&kLayoutColumn, 1});
+  std::set<std::string> layouts;
   std::vector<Grant> grants;
   std::vector<bool> listed(cipher::kLastSeat + 1);
   std::set<std::uint16_t> packages;
@@ -84,6 +124,9 @@ std::vector<Grant> read_seat_list(csv::TextSource text, const ChannelTable& chan
                                                      last_day_in(line.cell(columns[2]))});
       if (listed[grant.seat]) throw InputError(fmt::format("seat {} comes a second time", grant.seat));
       listed[grant.seat] = true;
+      for (const std::size_t column : layout_columns) {
+        if (column < line.cells.size()) layouts.emplace(line.cell(column));
+      }
       packages.insert(grant.channels.bits());
       if (grants.size() > seats::kMostSeats || packages.size() > seats::kMostPackages) {
         throw InputError(fmt::format("a feed has at most {} seats, and {} different sets of channels",
@@ -94,22 +137,30 @@ std::vector<Grant> read_seat_list(csv::TextSource text, const ChannelTable& chan
     }
   }
   std::ranges::sort(grants, {}, &Grant::seat);
-  return grants;
+  SeatList list{std::move(grants)};
+  for (const std::string& cell : layouts) {
+    // Channel 0 never changes its name, so this tells the column from one of the operator's own.
+    const std::optional<ChannelTable> layout = layout_in(cell);
+    if (layout && layout->name(kRestChannel) == channels.name(kRestChannel)) list.layouts.push_back(*layout);
+  }
+  return list;
 }
 
 std::string seat_list_text(const seats::SeatState& state, const ChannelTable& channels) {
-  std::string text = "seat,channels,last_day,state\n";
+  std::string text = fmt::format("seat,channels,last_day,state,{}\n", kLayoutColumn);
+  std::string layout = layout_text(channels);
   for (const seats::SeatRow& row : state.rows()) {
     const Grant& grant = row.grant;
     std::vector<std::string_view> names;
     for (const ChannelIndex channel : grant.channels& channels.all()) names.push_back(channels.name(channel));
     if (grant.channels == ChannelSet::every()) names = {kEveryChannel};
     const std::time_t last = std::chrono::seconds(std::chrono::days(grant.last_day)).count();
-    text += fmt::format("{},{},{},{}\n", grant.seat, fmt::join(names, " "),
+    text += fmt::format("{},{},{},{},{}\n", grant.seat, fmt::join(names, " "),
                         grant.last_day == seats::kNoLastDay ? "" : fmt::format("{:%F}", fmt::gmtime(last)),
                         grant.channels.empty()         ? "cut off"
                         : grant.last_day < state.today ? "ended"
-                                                       : "entitled");
+                                                       : "entitled",
+                        std::exchange(layout, {}));
   }
   return text;
 }

@@ -7,9 +7,14 @@
 
 namespace kestrel::admin {
 
-/// In the order of their seats. Throws InputError, which names the line.
-std::vector<seats::Grant> read_seat_list(csv::TextSource text, const ChannelTable& channels);
-/// The same form, with each seat's state in one more column.
+struct SeatList {
+  std::vector<seats::Grant> grants;   ///< In the order of their seats.
+  std::vector<ChannelTable> layouts;  ///< One for each different cell under `prefixes`.
+};
+
+/// Throws InputError, which names the line.
+SeatList read_seat_list(csv::TextSource text, const ChannelTable& channels);
+/// The same form, with each seat's state, and every channel's prefixes in the first row.
 std::string seat_list_text(const seats::SeatState& state, const ChannelTable& channels);
 
 }  // namespace kestrel::admin

@@ -12,7 +12,7 @@ using seats::Grant;
 const ChannelTable kSoldChannels{{"shares", "options"}};
 
 std::vector<Grant> seats_in(std::string text) {
-  return read_seat_list(csv::whole_text(std::move(text)), kSoldChannels);
+  return read_seat_list(csv::whole_text(std::move(text)), kSoldChannels).grants;
 }
 
 TEST(SeatList, IsTheSameHoweverItWasSaved) {
@@ -24,6 +24,50 @@ TEST(SeatList, IsTheSameHoweverItWasSaved) {
             clean);
   const seats::SeatState state = seats::first_seat_state({.master = seats::Secret{}, .grants = clean}, {});
   EXPECT_EQ(seats_in(seat_list_text(state, kSoldChannels)), clean);
+}
+
+TEST(SeatList, CarriesAnyPrefixesOfItsChannels) {
+  const ChannelTable channels{{"shares", "options", "bonds"},
+                              {{"B", 1}, {"O ,;\"\\=\n\xFF", 1}, {"\\\"1", 1}, {"B", 2, KeyRoute::kFilling}}};
+  const seats::SeatState state =
+      seats::first_seat_state({.master = seats::Secret{}, .grants = {{1, ChannelSet::first(1)}, {2}}}, {});
+  const SeatList list = read_seat_list(csv::whole_text(seat_list_text(state, channels)), kSoldChannels);
+  ASSERT_EQ(list.layouts.size(), 1U);
+  EXPECT_EQ(list.layouts[0].names, channels.names);
+  EXPECT_EQ(KeyRouter(list.layouts[0]), KeyRouter(channels, KeyRoute::kFilling));
+}
+
+TEST(SeatList, TakesNoOtherColumnOfThatNameForItsPrefixes) {
+  const std::string text = "seat,channels,last_day,prefixes\n1,*,,EQ: FX:\n2,*,\n";
+  EXPECT_TRUE(read_seat_list(csv::whole_text(text), kSoldChannels).layouts.empty());
+}
+
+TEST(BackedUpSeats, KeepAllButTheirSecrets) {
+  seats::SeatState state = seats::first_seat_state({.master = cipher::random_secret(),
+                                                    .seed = cipher::random_secret(),
+                                                    .grants = {{1, ChannelSet::every()}}},
+                                                   {});
+  const auto week = [] { return seats::Week(7, cipher::random_secret()); };
+  const auto key = [&] { return seats::AirKey{week(), cipher::random_secret()}; };
+  state.renewal = {week(), week()};
+  state.previous = key();
+  state.current = key();
+  state.coming = {{key()}};
+  seats::SeatState saved = state;
+  forget_secrets(saved);
+  Bytes bytes;
+  Writer out(bytes);
+  write_seat_state(out, saved);
+  for (const seats::Secret& secret :
+       {state.master, state.seed, state.week.secret, state.next_week.secret, state.renewal->week.secret,
+        state.renewal->next_week.secret, state.previous->common, state.previous->week.secret,
+        state.current->common, state.current->week.secret, state.coming[0].key.common,
+        state.coming[0].key.week.secret})
+    EXPECT_TRUE(std::ranges::search(bytes, secret).empty());
+  Reader in(bytes);
+  const seats::SeatState read = seats::read_seat_state(in);
+  EXPECT_TRUE(has_master(state) && !has_master(read) && read.is_encrypting());
+  EXPECT_TRUE(std::ranges::equal(read.rows(), state.rows()));
 }
 
 TEST(SeatList, NamesWhatItCannotRead) {

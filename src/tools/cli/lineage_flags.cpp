@@ -16,6 +16,8 @@ std::vector<CLI::Option*> declare_word(CLI::App& app, admin::OperatorsWord& word
           app.add_option("--seats", word.seat_list, "The current list of seats, if the feed has any"),
           app.add_flag("--confirm-numbers", word.lists_used_numbers,
                        "You vouch that this list has every number that has had a seat"),
+          app.add_flag("--confirm-channels", word.channels_unchanged,
+                       "You vouch that no channel gets back keys that had left it"),
           app.add_option("--confirm-returns", word.confirmed_returns,
                          "Let this many seats that were cut off come back"),
           app.add_flag("--clear-air", word.clear_air, "You vouch that the feed has never been encrypted")

@@ -17,7 +17,8 @@ struct RotateKey {
   void declare(CLI::App& app) {
     app.add_option("--root", root_file, "The feed's root.key. It records the new serial")->required();
     app.add_option("--out", key_file, "The new signing key's file")->required()->check(CLI::NonexistentPath);
-    app.add_option("--above-serial", above, "The serial in use, if this copy of root.key is older than that")
+    app.add_option("--above-serial", above,
+                   "The serial in use, if this clock and this root.key are behind it")
         ->check(CLI::Range(0U, UINT32_MAX / 2));
   }
 

@@ -82,7 +82,7 @@ struct Seats {
 
   void apply(const settings::ServerConfig& config) const {
     const std::vector<seats::Grant> wanted =
-        admin::read_seat_list(csv::unpacked_file(list_file), admin::live_schema(config).channels);
+        admin::read_seat_list(csv::unpacked_file(list_file), admin::live_schema(config).channels).grants;
     admin::SeatDifference difference;
     const seats::SeatState state = admin::change_seats(config, [&](const seats::SeatState& present,
                                                                    seats::SeatChange& change) {

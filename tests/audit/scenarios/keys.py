@@ -2,6 +2,7 @@
 import shutil
 import subprocess
 import time
+import tomllib
 from pathlib import Path
 
 from audit.feed import Feed
@@ -42,7 +43,7 @@ def leave_one_server_behind(feed: Feed, key: Path, holders: list[int], laggard: 
     site.start(laggard)
     site.await_air(*holders)
     site.command("handover", "--to", f"s{holders[0] + 1}")
-    feed.expect("a majority's key is used", holds_within(20, lambda: serial_on_air(site) == 2))
+    feed.expect("a majority's key is used", holds_within(20, lambda: serial_on_air(site) == serial_of(key)))
     for victims in ([laggard], [holders[0]], [holders[1]], site.all):
         site.kill(*victims)
         if victims == [laggard]:
@@ -54,6 +55,10 @@ def leave_one_server_behind(feed: Feed, key: Path, holders: list[int], laggard: 
         feed.expect("healthy with a retired key", site.is_healthy(), False)
     install(site, key, laggard, reload=True)
     site.await_health("the last server got the key")
+
+
+def serial_of(key: Path) -> int:
+    return int(tomllib.loads(key.read_text())["serial"])
 
 
 def serial_on_air(site: Servers) -> int:
@@ -70,7 +75,7 @@ def change_keys(feed: Feed) -> None:
     feed.faults.inflict()
     install(site, key := rotate(feed), *site.all, reload=True)
     feed.faults.inflict("kill all")
-    feed.expect("the last key is used", holds_within(20, lambda: serial_on_air(site) == 4))
+    feed.expect("the last key is used", holds_within(20, lambda: serial_on_air(site) == serial_of(key)))
     feed.await_answers("two more changes of key")
 
     feed.shut_down()
