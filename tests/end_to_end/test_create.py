@@ -71,6 +71,7 @@ def test_off_loopback_there_is_tls_and_a_credential_and_secrets_are_private(crea
         "publisher.credential",
         "s1/server.toml",
         "s3/tls/server.key",
+        "s3/tls/servers/server.key",
     ]:
         assert stat.S_IMODE((feed / secret).stat().st_mode) == 0o600
     root_seed = (feed / "root.key").read_bytes().split(b'"')[-2]

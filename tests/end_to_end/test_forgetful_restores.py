@@ -7,11 +7,11 @@ import redis
 
 from air_decoder import hashed
 from harness import kestrel, wait_until
+from rig import programs
 from rig.programs import Failure
 from terminal_daemon import Daemon
-from test_known_faults import known_fault
 from test_new_histories import PLAIN, lists_members, lose, start
-from test_revocations import assert_refused
+from test_revocations import assert_refused, renew
 from test_seats import await_reading, install, reading, seats, write_list
 from test_server_changes import add, change, place
 
@@ -21,7 +21,6 @@ def back_up(feed, file):
     return file
 
 
-@known_fault("only the lost disks knew of that revocation")
 def test_a_certificate_that_was_revoked_after_the_backup_stays_revoked(make_feed, tmp_path):
     feed = make_feed("--tls", servers=3)
     backup = back_up(feed, tmp_path / "backup")
@@ -30,13 +29,27 @@ def test_a_certificate_that_was_revoked_after_the_backup_stays_revoked(make_feed
     wait_until(lambda: not any(lists_members(server, former) for server in feed.servers), "the revocation")
     assert_refused(former, *feed.servers)
     lose(*feed.servers)
-    feed.restore(backup)
-    if lists_members(feed.start().servers[0], former):
-        pytest.fail("it lists the members")
+    start(*feed.servers)
+    assert "certify --renew" in refusal_of(feed, backup, "--clear-air")
+    feed.kill()
+    renew(feed, tmp_path / "new")
+    feed.restore(backup, "--confirm-certificates")
+    assert_refused(former, *feed.start().servers)
+
+    # Disks that know the revocations need no word on them.
+    restore_unvouched(feed, backup)
+    assert_refused(former, *feed.servers)
+
+
+def restore_unvouched(feed, backup, *options, check=True):
+    """The command as it is typed, with no answer to anything that it asks."""
+    return programs.kestrel(
+        "restore", "--config", feed.servers[0].config, backup, "--no-login", *options, check=check
+    )
 
 
 def refusal_of(feed, backup, *options):
-    done = kestrel("restore", "--config", feed.servers[0].config, backup, "--no-login", *options, check=False)
+    done = restore_unvouched(feed, backup, *options, check=False)
     assert done.returncode == 1
     return done.stderr
 
@@ -51,7 +64,7 @@ def test_a_seat_gets_no_key_that_a_split_after_the_backup_took_from_it(make_feed
     lose(*feed.servers)
     assert "--confirm-channels" in refusal_of(feed, earlier, "--seats", plain)
     assert "lacks the channels options" in refusal_of(feed, earlier, "--seats", printed, "--confirm-channels")
-    kestrel("restore", "--config", feed.servers[0].config, later, "--no-login", "--seats", printed)
+    restore_unvouched(feed, later, "--seats", printed)
     with Daemon(feed.start(), tmp_path / "after", file) as daemon:
         await_reading(daemon, [100, "not_entitled", 30000])
 

@@ -158,7 +158,9 @@ def test_a_rebuild_gives_no_seat_the_keys_of_a_channel_that_it_lacks(make_feed, 
     listed = write_list(tmp_path, {1: "rest", 2: ""})
     rebuild = *rebuilding(tmp_path, root), "--seats", listed, "--no-login"
     assert "other channels' seats would read" in kestrel(*rebuild, check=False).stderr
-    kestrel(*rebuild, "--channel", "options=K02", "--channel", "bonds=K03")
+    rebuild = *rebuild, "--channel", "options=K02", "--channel", "bonds=K03"
+    assert "--confirm-channels" in kestrel(*rebuild, check=False).stderr
+    kestrel(*rebuild, "--confirm-channels")
 
 
 def test_a_restore_with_an_old_root_key_encrypts_on_the_operators_word_and_marks_it(make_feed, tmp_path):
@@ -358,9 +360,16 @@ def test_a_removed_servers_bundle_runs_no_command(make_feed, tmp_path):
         assert "no longer" in kestrel(*command, "--config", removed.config, check=False).stderr
 
 
-def lists_members(server, caller):
-    context = ssl.create_default_context(cafile=caller.bundle / "tls/authority.pem")
-    context.load_cert_chain(caller.bundle / "tls/server.pem", caller.bundle / "tls/server.key")
+def peer_context(caller, folder="tls/servers"):
+    """It accepts the server whatever that shows, so that only the server can refuse."""
+    context = ssl.create_default_context()
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    context.load_cert_chain(caller.bundle / folder / "server.pem", caller.bundle / folder / "server.key")
+    return context
+
+
+def lists_members(server, caller, folder="tls/servers"):
+    context = peer_context(caller, folder)
     with socket.create_connection((server.host, server.port + 3)) as link, contextlib.suppress(OSError):
         with context.wrap_socket(link, server_hostname=server.host) as secure:
             secure.sendall(b"GET /members HTTP/1.0\r\n\r\n")

@@ -4,15 +4,15 @@ import contextlib
 import shutil
 import signal
 import socket
-import ssl
 
 import pytest
 
 from harness import kestrel, wait_until
 from rig.feed import Server
+from rig.programs import run
 from server_rig import members
 from test_known_faults import known_fault
-from test_new_histories import PLAIN, lists_members, lose, start
+from test_new_histories import PLAIN, lists_members, lose, peer_context, start
 from test_old_disks import offered_version
 from test_server_changes import DISPLACED, await_end, change, place, refusal
 from test_two_sites import survive
@@ -43,9 +43,9 @@ def another_bundle(feed, action, name, folder, *options):
     return Server(folder / name)
 
 
-def certify(server, authority):
+def certify(server, authority, *options):
     shutil.rmtree(server.bundle / "tls")
-    kestrel("certify", server.host, "--authority", authority, "--out", server.bundle / "tls")
+    kestrel("certify", server.host, "--authority", authority, "--out", server.bundle / "tls", *options)
 
 
 def offline_copy(feed, folder):
@@ -163,8 +163,7 @@ def test_a_move_within_one_host_revokes_the_old_certificate(make_feed):
 def test_a_revocation_ends_a_connection_that_was_open(make_feed):
     feed = make_feed("--tls", servers=3)
     server, former = feed.servers[0], place(feed, "add", "s4", "127.0.4.1")
-    context = ssl.create_default_context(cafile=former.bundle / "tls/authority.pem")
-    context.load_cert_chain(former.bundle / "tls/server.pem", former.bundle / "tls/server.key")
+    context = peer_context(former)
     link = socket.create_connection((server.host, server.port + 3))
     with context.wrap_socket(link, server_hostname=server.host) as secure:
 
@@ -235,37 +234,89 @@ def rebuild_twice(make_feed, folder):
 
 
 def calling(server, caller):
-    """Gives that server's settings with the caller's certificate."""
+    """Gives that server's settings and trust, with the caller's certificate."""
     bundle = caller.bundle / "calling" / server.name
     shutil.rmtree(bundle, ignore_errors=True)
-    shutil.copytree(server.bundle, bundle, ignore=shutil.ignore_patterns("data", "tls"))
-    shutil.copytree(caller.bundle / "tls", bundle / "tls")
+    shutil.copytree(server.bundle, bundle, ignore=shutil.ignore_patterns("data"))
+    for file in caller.bundle.glob("tls/servers/server.*"):
+        shutil.copy(file, bundle / "tls/servers")
     return Server(bundle)
+
+
+def is_let_in(server, caller):
+    bundle = calling(server, caller)
+    return kestrel("backup", "--config", bundle.config, bundle.bundle / "backup", check=False).returncode == 0
 
 
 def test_a_second_rebuild_revokes_the_certificates_of_the_first(make_feed, tmp_path):
     feed, earlier, unlisted = rebuild_twice(make_feed, tmp_path)
     (lone,) = feed.servers
-    assert not takes_a_backup(calling(lone, earlier)) and not takes_a_backup(calling(lone, unlisted))
+    assert not is_let_in(lone, earlier) and not is_let_in(lone, unlisted)
     assert_refused(earlier, lone)
     certify(unlisted, tmp_path / "offline")
-    assert takes_a_backup(calling(lone, unlisted))
+    assert is_let_in(lone, unlisted)
 
 
-def test_a_rebuild_revokes_the_bundles_beside_an_authority_with_no_list(make_feed):
-    first = make_feed("--tls", start=False)
-    (first.folder / "authority.issued").unlink()
-    shutil.rmtree(first.servers[0].data)
+def test_a_rebuild_revokes_the_bundles_of_a_feed_that_had_one_authority(make_feed):
+    first = with_one_authority(make_feed("--tls", start=False))
     (lone,) = make_feed("--root", first.folder / "root.key").servers
-    assert_refused(first.servers[0], lone)
+    assert lists_members(lone, lone) and not lists_members(lone, first.servers[0], "tls")
+    assert lone.redis(ssl=True, ssl_ca_certs=first.folder / "authority.pem").ping()
 
 
-@known_fault("etcd refuses only the serials that it is given one by one")
 def test_a_rebuild_closes_the_logs_port_to_a_certificate_that_nothing_lists(make_feed, tmp_path):
     feed, earlier, unlisted = rebuild_twice(make_feed, tmp_path)
     assert_refused(earlier, *feed.servers)
-    if lists_members(feed.servers[0], unlisted):
-        pytest.fail("it lists the members")
+    assert_refused(unlisted, *feed.servers)
+    assert not lists_members(feed.servers[0], unlisted, "tls")
+
+
+def test_an_older_copy_of_the_authority_certifies_a_server_like_a_current_bundle(make_feed, tmp_path):
+    first = make_feed("--tls", start=False)
+    older = offline_copy(first, tmp_path / "offline").parent
+    (lone,), (former,) = make_feed("--root", first.folder / "root.key").servers, first.servers
+    certify(former, older)
+    assert_refused(former, lone)
+    certify(former, older, "--config", lone.config)
+    assert lists_members(lone, former)
+
+
+def with_one_authority(feed, serial=None):
+    """Gives it bundles as 0.6.0 made them, or with such a `serial` for its authority as earlier releases did."""
+    (feed.folder / "authority.servers").unlink()
+    if serial:
+        pem, key = feed.folder / "authority.pem", feed.folder / "authority.key"
+        pem.write_text(run("openssl", "x509", "-in", pem, "-signkey", key, "-set_serial", serial).stdout)
+    for server in feed.servers:
+        certify(server, feed.folder)
+    return feed
+
+
+def renew(feed, folder):
+    """Its servers must be stopped."""
+    kestrel(
+        "certify", "--renew", "--config", feed.servers[0].config, "--authority", feed.folder, "--out", folder
+    )
+    for server in feed.servers:
+        shutil.rmtree(server.bundle / "tls")
+        shutil.move(folder / server.name, server.bundle / "tls")
+
+
+def test_a_feed_that_may_have_untracked_certificates_is_unhealthy_until_they_are_renewed(make_feed, tmp_path):
+    feed = with_one_authority(make_feed("--tls", servers=3, start=False), "0x" + "F1" * 15)
+    first = feed.start().servers[0]
+    former = place(feed, "add", "s4", "127.0.4.1")
+    change(feed, "remove", "s4")
+    certify(former, feed.folder)  # No log has noted this one, as none did before 0.6.0.
+    wait_until(
+        lambda: "certify --renew" in kestrel("status", first.config, check=False).stdout, "the problem"
+    )
+    assert lists_members(first, former, "tls")
+    feed.kill()
+    renew(feed, tmp_path / "new")
+    for server in feed.start().servers:
+        assert lists_members(server, server) and not lists_members(server, former, "tls")
+    first.redis(ssl=True, ssl_ca_certs=former.bundle / "tls/authority.pem").hset("K0001", "volume", 1)
 
 
 def test_a_former_servers_bundle_does_not_list_the_servers(make_feed):

@@ -12,10 +12,10 @@
 #include <algorithm>
 #include <charconv>
 #include <memory>
+#include <optional>
 #include <stdexcept>
 
 #include "base/config/address.h"
-#include "base/os/clock.h"
 
 namespace kestrel::cluster {
 namespace {
@@ -23,13 +23,13 @@ namespace {
 /// All time, so that no clock, however wrong, can part the servers.
 constexpr const char* kValidFrom = "19700101000000Z";
 constexpr const char* kValidUntil = "99991231235959Z";
-/// A serial is this mark, which other issuers' lack, the nanosecond of its issue, and a random number.
+/// A serial of 0.6.0 is this mark, the nanosecond of its issue, and a random number.
 constexpr std::string_view kSerialMark = "4B46";
 constexpr std::size_t kDigitsOfNumber = 16;
 constexpr std::size_t kDigitsOfRandomSerial = 30;
 constexpr char kBefore = '<';
 
-/// When one of our certificates was issued. Empty for another issuer's, which has no place in that order.
+/// When 0.6.0 issued a certificate, or zero if an earlier release did. Empty for any other.
 std::optional<std::uint64_t> issue_of(std::string_view serial) {
   if (serial.size() == kDigitsOfRandomSerial && serial.front() >= '8') return 0;
   if (serial.size() != kSerialMark.size() + 2 * kDigitsOfNumber || !serial.starts_with(kSerialMark))
@@ -49,6 +49,12 @@ void check(bool succeeded) {
   const char* reason = ERR_reason_error_string(ERR_get_error());
   throw std::runtime_error(std::string("cannot make a certificate: ") +
                            (reason == nullptr ? "no reason given" : reason));
+}
+
+std::string random_digits() {
+  std::array<unsigned char, 16> random{};
+  check(RAND_bytes(random.data(), random.size()) == 1);
+  return fmt::format("{:02X}", fmt::join(random, ""));
 }
 
 template <typename Object, typename Free>
@@ -84,6 +90,10 @@ using Key = std::shared_ptr<EVP_PKEY>;
 
 Key fresh_key() { return own(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"), EVP_PKEY_free); }
 
+Key parse_key(const std::string& text) {
+  return own(PEM_read_bio_PrivateKey(reader_of(text).get(), nullptr, nullptr, nullptr), EVP_PKEY_free);
+}
+
 /// The P-256 key whose private number is the secret.
 Key key_from(ByteView secret) {
   const auto curve = own(EC_GROUP_new_by_curve_name(NID_X9_62_prime256v1), EC_GROUP_free);
@@ -112,10 +122,9 @@ Key key_from(ByteView secret) {
 /// A key, and its certificate while that is being filled in.
 class Application {
  public:
-  Application(std::string_view name, Key subject_key, const Serials& known = {})
-      : key_(std::move(subject_key)) {
+  Application(std::string_view name, Key subject_key) : key_(std::move(subject_key)) {
     check(X509_set_version(certificate(), X509_VERSION_3) == 1 && X509_set_pubkey(certificate(), key()) == 1);
-    check(X509_set_serialNumber(certificate(), number_of(next_serial(known, os::wall_now())).get()) == 1);
+    check(X509_set_serialNumber(certificate(), number_of("4C" + random_digits()).get()) == 1);
     check(ASN1_TIME_set_string_X509(X509_getm_notBefore(certificate()), kValidFrom) == 1);
     check(ASN1_TIME_set_string_X509(X509_getm_notAfter(certificate()), kValidUntil) == 1);
     const ByteView common_name = as_bytes(name.substr(0, ub_common_name));
@@ -158,17 +167,6 @@ CertifiedKey make_authority(const std::string& name, Key key) {
 
 }  // namespace
 
-std::string next_serial(const Serials& known, FeedTime now) {
-  auto issue = static_cast<std::uint64_t>(std::max<std::int64_t>(now.time_since_epoch().count(), 1));
-  for (const std::string& each : known)
-    issue = std::max({issue, issue_of(each).value_or(0) + 1, bound_of(each).value_or(0)});
-  std::array<unsigned char, kDigitsOfNumber / 2> random{};
-  check(RAND_bytes(random.data(), random.size()) == 1);
-  return fmt::format("{}{:016X}{:02X}", kSerialMark, issue, fmt::join(random, ""));
-}
-
-std::string all_before(const std::string& serial) { return kBefore + serial; }
-
 bool is_revoked(const Serials& revoked, const std::string& serial) {
   const std::optional<std::uint64_t> issue = issue_of(serial);
   const auto covers_it = [&](const std::string& entry) { return *issue < bound_of(entry).value_or(0); };
@@ -177,16 +175,26 @@ bool is_revoked(const Serials& revoked, const std::string& serial) {
 
 CertifiedKey make_authority(const std::string& name) { return make_authority(name, fresh_key()); }
 
-CertifiedKey certify_host(const CertifiedKey& authority, const std::string& host, const Serials& known) {
+CertifiedKey draw_servers_authority(const CertifiedKey& authority) {
+  return make_authority("Kestrel Feed servers " + random_digits(), parse_key(authority.key));
+}
+
+bool has_untracked_certificates(const std::string& authority, const Serials& revoked,
+                                bool servers_have_changed) {
+  // Releases before 0.6.0 revoked nothing, and etcd cannot be told of a bound.
+  return (servers_have_changed && issue_of(serial_of(authority)) == 0U) ||
+         std::ranges::any_of(revoked, [](const std::string& entry) { return entry.starts_with(kBefore); });
+}
+
+CertifiedKey certify_host(const CertifiedKey& authority, const std::string& host) {
   const auto issuer =
       own(PEM_read_bio_X509(reader_of(authority.certificate).get(), nullptr, nullptr, nullptr), X509_free);
-  const auto key =
-      own(PEM_read_bio_PrivateKey(reader_of(authority.key).get(), nullptr, nullptr, nullptr), EVP_PKEY_free);
+  const Key key = parse_key(authority.key);
   check(X509_check_private_key(issuer.get(), key.get()) == 1);
   if (!config::is_plain_host(host)) throw InputError("a host is an IPv4 address or a name, without a port");
   in_addr address{};
   const bool numeric = inet_pton(AF_INET, host.c_str(), &address) == 1;
-  return Application(host, fresh_key(), known)
+  return Application(host, fresh_key())
       .sign(issuer.get(), key.get(),
             {{NID_basic_constraints, "critical,CA:FALSE"},
              {NID_key_usage, "critical,digitalSignature"},

@@ -21,19 +21,21 @@ struct PeerCertificates {
   CertifiedKey own;
 };
 
-/// Certificates' serial numbers, in hexadecimal. A set of revoked ones may also hold what all_before() gives.
+/// Certificates' serial numbers, in hexadecimal. Among revoked ones, "<SERIAL" is from a rebuild under 0.6.0,
+/// and stands for every certificate that was issued before it.
 using Serials = std::set<std::string>;
 
-/// A serial begins with the time of its issue, unless one of the `known` ones is later.
-std::string next_serial(const Serials& known, FeedTime now);
-/// Stands for every earlier serial, and for all that 0.5.0 and before drew at random.
-std::string all_before(const std::string& serial);
 bool is_revoked(const Serials& revoked, const std::string& serial);
 
 CertifiedKey make_authority(const std::string& name);
-/// Good for both ends of a connection, at this IPv4 address or host name. Its serial follows the `known`
-/// ones.
-CertifiedKey certify_host(const CertifiedKey& authority, const std::string& host, const Serials& known = {});
+/// An authority with the same key and a name of its own, which accepts no certificate that has been issued.
+CertifiedKey draw_servers_authority(const CertifiedKey& authority);
+/// For servers that still trust the authority itself: whether it may have certified a former server that
+/// `revoked` does not name.
+bool has_untracked_certificates(const std::string& authority, const Serials& revoked,
+                                bool servers_have_changed);
+/// Good for both ends of a connection, at this IPv4 address or host name.
+CertifiedKey certify_host(const CertifiedKey& authority, const std::string& host);
 /// Whoever knows the secret is the same authority, so its holders accept each other and nobody else.
 PeerCertificates certify_by_secret(ByteView secret, const std::string& host);
 /// Whether the certificate names one of these addresses or host names. Its signature is not checked.

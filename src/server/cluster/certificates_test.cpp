@@ -7,34 +7,32 @@
 namespace kestrel::cluster {
 namespace {
 
-FeedTime at(int second) { return FeedTime(std::chrono::seconds(second)); }
+/// As 0.6.0 issued it, in that nanosecond.
+std::string serial_at(int issue) { return "4B4600000000000000" + std::to_string(issue) + "0123456789ABCDEF"; }
 
 TEST(Serials, ABoundRevokesTheEarlierOnesAndThoseOfEarlierReleases) {
-  const Serials revoked{all_before(next_serial({}, at(20)))};
-  EXPECT_TRUE(is_revoked(revoked, next_serial({}, at(19))));
+  const Serials revoked{"<" + serial_at(20)};
+  EXPECT_TRUE(is_revoked(revoked, serial_at(19)));
   EXPECT_TRUE(is_revoked(revoked, "F123456789ABCDEF0123456789ABCD"));
-  EXPECT_FALSE(is_revoked(revoked, next_serial({}, at(21))));
+  EXPECT_FALSE(is_revoked(revoked, serial_at(21)));
 }
 
 TEST(Serials, ABoundLeavesThoseOfOtherIssuersAlone) {
-  const Serials revoked{all_before(next_serial({}, at(20)))};
+  const Serials revoked{"<" + serial_at(20)};
   for (const char* serial : {"", "01", "1000", "-05", "0123456789ABCDEF0123456789ABCDEF01234567"})
     EXPECT_FALSE(is_revoked(revoked, serial)) << serial;
 }
 
-TEST(Serials, RiseThoughTheClockGoesBack) {
-  const std::string old = next_serial({}, at(30));
-  const Serials revoked{all_before(next_serial({old}, at(20)))};
-  EXPECT_TRUE(is_revoked(revoked, old));
-  EXPECT_FALSE(is_revoked(revoked, next_serial(revoked, at(-10))));
+TEST(Serials, NoBoundRevokesANewCertificate) {
+  const std::string serial = serial_of(certify_host(make_authority("a test"), "127.0.0.1").certificate);
+  EXPECT_FALSE(is_revoked({"<4B46" + std::string(32, 'F')}, serial));
+  EXPECT_TRUE(is_revoked({serial}, serial));
 }
 
-TEST(Serials, ACertificateCarriesItsPlaceInThatOrder) {
-  const CertifiedKey authority = make_authority("a test");
-  const std::string old = serial_of(certify_host(authority, "127.0.0.1").certificate);
-  const Serials revoked{all_before(next_serial({old}, FeedTime::max()))};
-  EXPECT_TRUE(is_revoked(revoked, old));
-  EXPECT_FALSE(is_revoked(revoked, serial_of(certify_host(authority, "127.0.0.1", revoked).certificate)));
+TEST(Serials, ABoundShowsThatSomeCertificatesAreUntracked) {
+  const std::string authority = make_authority("a test").certificate;
+  EXPECT_FALSE(has_untracked_certificates(authority, {serial_at(19)}, true));
+  EXPECT_TRUE(has_untracked_certificates(authority, {"<" + serial_at(20)}, false));
 }
 
 TEST(CertificateNotes, AGrantThatIsRepeatedRevokesOnlyTheHoldersOtherCertificates) {

@@ -65,6 +65,12 @@ cluster::ClusterSettings supervisor_settings(const settings::ServerConfig& confi
   return settings;
 }
 
+/// The authority that publishers trust, if the servers have none of their own.
+std::optional<std::string> shared_authority_of(const settings::ServerConfig& config) {
+  if (!config.tls || exists(settings::servers_tls_folder(*config.tls))) return std::nullopt;
+  return std::string(as_text(os::read_file(config.tls->authority)));
+}
+
 settings::ServerConfig with_directory(settings::ServerConfig config) {
   config.directory = std::make_shared<config::ServerDirectory>(config.list());
   return config;
@@ -101,6 +107,10 @@ struct Server::Parts {
   status::Report report() {
     status::Report own = own_report(node, supervisor.describe(), resp_server.counters());
     own["latent_faults"] = latent_faults.list();
+    if (shared_authority && cluster::has_untracked_certificates(*shared_authority, supervisor.revoked(),
+                                                                config.list().revision > 0))
+      own["latent_faults"].push_back(
+          "may accept a former server's certificate: see `kestrel certify --renew`");
     own.update(doubt_of_list());
     const std::shared_ptr<const Schema> schema = node.state_machine.schema();
     const std::scoped_lock lock(air_mutex);
@@ -150,6 +160,7 @@ struct Server::Parts {
 
   settings::ServerConfig config;
   Recall recall;
+  std::optional<std::string> shared_authority = shared_authority_of(config);
   settings::FixedSettings fixed_settings;
   std::mutex air_mutex;
   settings::AirConfig latest_air = config.air;  ///< As it was last read.

@@ -11,7 +11,8 @@ cluster::PeerCertificates certificates_of(const settings::ServerConfig& config) 
   const auto text = [](const std::filesystem::path& file) {
     return std::string(as_text(os::read_file(file)));
   };
-  return {text(config.tls->authority), {text(config.tls->certificate), text(config.tls->key)}};
+  const settings::TlsFiles files = settings::among_servers(*config.tls);
+  return {text(files.authority), {text(files.certificate), text(files.key)}};
 }
 
 }  // namespace

@@ -4,14 +4,17 @@
 #include <set>
 
 #include "base/os/file.h"
+#include "server/settings/peer_key.h"
 
 namespace kestrel::settings {
 namespace {
 
 std::vector<std::filesystem::path> starting_files(const ServerConfig& config) {
   std::vector files{config.signing_key_file, config.peer_key_file, config.popularity_file.value_or("")};
-  if (config.tls)
-    files.insert(files.end(), {config.tls->authority, config.tls->certificate, config.tls->key});
+  if (config.tls) {
+    for (const TlsFiles& tls : {*config.tls, among_servers(*config.tls)})
+      files.insert(files.end(), {tls.authority, tls.certificate, tls.key});
+  }
   for (const Witness& witness : config.witnesses)
     files.insert(files.end(), {witness.authority.value_or(""), witness.token_file.value_or("")});
   for (const auto& folder : {config.data_folder, config.checkpoint_folder(), config.log_folder()}) {

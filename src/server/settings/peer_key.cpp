@@ -13,6 +13,19 @@ namespace {
 constexpr std::int64_t kPeerKeyFormat = 1;
 }  // namespace
 
+TlsFiles tls_files_in(const std::filesystem::path& folder) {
+  return {folder / "authority.pem", folder / "server.pem", folder / "server.key"};
+}
+
+std::filesystem::path servers_tls_folder(const TlsFiles& files) {
+  return files.certificate.parent_path() / "servers";
+}
+
+TlsFiles among_servers(const TlsFiles& files) {
+  const std::filesystem::path folder = servers_tls_folder(files);
+  return exists(folder) ? tls_files_in(folder) : files;
+}
+
 wire::KeySeed read_peer_key(const ServerConfig& config) {
   if (!exists(config.peer_key_file)) {
     return wire::digest_of({as_bytes("Kestrel Feed peer key"), read_signing_key(config).seed});

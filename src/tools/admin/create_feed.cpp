@@ -14,6 +14,7 @@
 #include "server/settings/key_files.h"
 #include "server/settings/peer_key.h"
 #include "server/uplink/highest_air.h"
+#include "tools/admin/certifier.h"
 #include "tools/admin/data_folder.h"
 #include "tools/admin/seat_changes.h"
 #include "tools/admin/settings_text.h"
@@ -26,23 +27,18 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kServerFile = "server.toml";
-constexpr std::string_view kIssuedFile = "authority.issued";
 
 /// What the files beside a feed's root key know of it.
 struct Remains {
   std::vector<Memory> memories;
   Lineage lineage = 0;  ///< The highest.
-  cluster::Serials certificates;
 };
 
 Remains remains_beside(const fs::path& root_file, FeedId feed) {
-  const fs::path folder = fs::absolute(root_file).parent_path();
-  Remains remains{.certificates = cluster::CertificateNotes::read(folder / kIssuedFile).unused_by({})};
+  Remains remains;
   for (const fs::path& file : server_files_beside(root_file, feed)) {
     try {
       const settings::ServerConfig server = settings::load_server_config(file);
-      remains.certificates.merge(cluster::CertificateNotes::read(server.certificates_file()).unused_by({}));
-      if (server.tls && exists(server.tls->certificate)) remains.certificates.insert(serial_in(*server.tls));
       if (const auto state = disk_state(server)) {
         remains.memories.push_back(memory_of(*state));
         remains.lineage = std::max(remains.lineage, state->lineage);
@@ -52,15 +48,7 @@ Remains remains_beside(const fs::path& root_file, FeedId feed) {
       spdlog::warn("{}", error.what());
     }
   }
-  remains.certificates.erase("");  // That comes of a file that is no certificate.
   return remains;
-}
-
-/// The medium may be read-only.
-void note_issued(const fs::path& authority_folder, const cluster::CertificateNotes& notes) try {
-  notes.add_to(authority_folder / kIssuedFile);
-} catch (const std::system_error& error) {
-  spdlog::warn("a rebuild may not know of this certificate: {}", error.what());
 }
 
 class FeedWriter {
@@ -81,17 +69,13 @@ class FeedWriter {
     } else {
       begin_afresh();
     }
-    // The old authority may have certified servers that are gone, and a first list admits every certificate.
-    const config::ServerList list = feed_.settings.list();
-    if (authority_ && list.revision == 0 && list.servers.size() >= config::kFewestServers)
-      feed_.settings_text = shared_part_with(feed_.settings_text, {1, list.servers});
-    if (feed_.tls && !authority_)
-      authority_ = cluster::make_authority("Kestrel Feed " + config::feed_id_text(root_.feed));
+    if (feed_.tls && !certifier_) certifier_.emplace(root_.feed);
+    if (certifier_) certifier_->renew();
   }
 
   [[nodiscard]] CreatedFeed write() {
     os::write_file(folder_ / "root.key", as_bytes(settings::root_key_text(root_)), os::kPrivateFile);
-    if (authority_) certify_servers(*authority_);
+    if (certifier_) certify_servers(*certifier_);
     for (const settings::PublisherConfig& publisher : feed_.settings.publishers.sections) {
       if (publisher.credential.empty()) continue;
       os::write_file(folder_ / (publisher.name + ".credential"), as_bytes(publisher.credential + "\n"),
@@ -101,6 +85,7 @@ class FeedWriter {
               [this](std::size_t server) { write_bundle(feed_.settings.servers[server]); });
     os::write_file(folder_ / "terminal.toml",
                    as_bytes(terminal_settings_text(feed_.settings, feed_.store.schema().channels)));
+    if (certifier_) certifier_->save_renewal();
     return {root_.feed, lines_};
   }
 
@@ -122,8 +107,7 @@ class FeedWriter {
                                                   std::move(remains.memories), word);
     state_ = sequencer::decode_server_state(settled.state.server_state);
     lines_ = settled.lines;
-    notes_.revoke(remains.certificates);
-    if (has_authority_beside(word.root_file)) keep_authority(word.root_file.parent_path());
+    if (has_authority_beside(word.root_file)) certifier_.emplace(fs::absolute(word.root_file).parent_path());
     lineage_ = cluster::lineage_after(std::max(settled.heard.lineage, remains.lineage), os::wall_now());
     signing_key_ = next_signing_key(word.root_file, settled.heard.key_serial);
     root_ = change_root_key(word.root_file,
@@ -131,23 +115,12 @@ class FeedWriter {
     state_.controls.key_serial = signing_key_.serial;
   }
 
-  /// Other copies of the authority may have issued certificates that nothing here lists.
-  void keep_authority(const fs::path& folder) {
-    authority_ = read_authority(folder);
-    notes_.revoke({cluster::all_before(cluster::next_serial(notes_.revoked(), os::wall_now()))});
-  }
-
-  void certify_servers(const cluster::CertifiedKey& authority) {
-    os::write_file(folder_ / "authority.pem", as_bytes(authority.certificate));
-    os::write_file(folder_ / "authority.key", as_bytes(authority.key), os::kPrivateFile);
-    notes_.add_to(folder_ / kIssuedFile);
+  void certify_servers(const Certifier& certifier) {
+    certifier.save(folder_);
     for (const settings::ServerAddress& server : feed_.settings.servers) {
-      certificates_[server.name] = issue_certificate(folder_, server);
-      notes_.note_holder(cluster::serial_of(certificates_[server.name].own.certificate), server);
+      certificates_[server.name] = certifier.certify(server.host);
+      notes_.note_holder(certificates_[server.name].serial(), server);
     }
-    // The next rebuild, or `kestrel certify`, may well use the copy of the authority that this one did.
-    if (feed_.predecessor && has_authority_beside(feed_.predecessor->root_file))
-      note_issued(feed_.predecessor->root_file.parent_path(), notes_);
   }
 
   [[nodiscard]] checkpoint::Checkpoint first_checkpoint() const {
@@ -164,10 +137,9 @@ class FeedWriter {
       config.popularity_file = "popularity.csv";
       os::write_file(bundle / *config.popularity_file, os::read_file(*feed_.popularity_file));
     }
-    if (authority_) {
-      const settings::TlsFiles files = write_certificates(bundle / "tls", certificates_.at(server.name));
-      config.tls = {relative(files.authority, bundle), relative(files.certificate, bundle),
-                    relative(files.key, bundle)};
+    if (certifier_) {
+      certificates_.at(server.name).write(bundle / "tls");
+      config.tls = settings::tls_files_in("tls");
     }
     std::string text = server_heading_text(config) + without_publishers(feed_.settings_text);
     const BundledWitnesses& watching = feed_.witnesses.at(server.name);
@@ -191,46 +163,14 @@ class FeedWriter {
   sequencer::ServerState state_;
   std::string lines_;
   wire::KeySeed peer_key_ = wire::random_seed();
-  std::optional<cluster::CertifiedKey> authority_;
-  std::map<std::string, cluster::PeerCertificates> certificates_;
+  std::optional<Certifier> certifier_;
+  std::map<std::string, TlsFolder> certificates_;
   cluster::CertificateNotes notes_;
 };
 
 }  // namespace
 
-cluster::CertifiedKey read_authority(const fs::path& folder) {
-  const auto text = [&](const char* name) { return std::string(as_text(os::read_file(folder / name))); };
-  return {text("authority.pem"), text("authority.key")};
-}
-
-bool has_authority_beside(const fs::path& root_file) {
-  return fs::exists(root_file.parent_path() / "authority.key");
-}
-
-cluster::PeerCertificates issue_certificate(const fs::path& authority_folder,
-                                            const settings::ServerAddress& server, cluster::Serials known) {
-  known.merge(cluster::CertificateNotes::read(authority_folder / kIssuedFile).unused_by({}));
-  const cluster::CertifiedKey authority = read_authority(authority_folder);
-  const cluster::CertifiedKey own = cluster::certify_host(authority, server.host, known);
-  cluster::CertificateNotes issued;
-  issued.note_holder(cluster::serial_of(own.certificate), server);
-  note_issued(authority_folder, issued);
-  return {authority.certificate, own};
-}
-
-std::string serial_in(const settings::TlsFiles& files) {
-  return cluster::serial_of(std::string(as_text(os::read_file(files.certificate))));
-}
-
-settings::TlsFiles write_certificates(const fs::path& folder, const cluster::PeerCertificates& certificates) {
-  settings::TlsFiles files{folder / "authority.pem", folder / "server.pem", folder / "server.key"};
-  const auto& [authority, own] = certificates;
-  os::make_folder(folder);
-  os::write_file(files.authority, as_bytes(authority));
-  os::write_file(files.certificate, as_bytes(own.certificate));
-  os::write_file(files.key, as_bytes(own.key), os::kPrivateFile);
-  return files;
-}
+bool has_authority_beside(const fs::path& root_file) { return has_authority_in(root_file.parent_path()); }
 
 void check_unused(const fs::path& folder) {
   if (fs::exists(folder) && !(fs::is_directory(folder) && fs::is_empty(folder))) {

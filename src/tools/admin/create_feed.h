@@ -2,7 +2,6 @@
 #pragma once
 
 #include "server/checkpoint/checkpoint.h"
-#include "server/cluster/certificates.h"
 #include "server/loads/load_state.h"
 #include "tools/admin/authority.h"
 #include "tools/admin/bundled_witnesses.h"
@@ -33,20 +32,8 @@ struct CreatedFeed {
 /// Fills an unused folder. If it fails, it leaves the folder empty.
 CreatedFeed create_feed(const std::filesystem::path& folder, NewFeed feed);
 
-/// From authority.pem and authority.key.
-cluster::CertifiedKey read_authority(const std::filesystem::path& folder);
-
 /// Whether the feed of that root key was made with TLS, as far as the files beside it show.
 bool has_authority_beside(const std::filesystem::path& root_file);
-/// Makes a certificate, and notes it beside the authority in that folder, for a rebuild to revoke. Its serial
-/// follows those noted there, and the `known` ones.
-cluster::PeerCertificates issue_certificate(const std::filesystem::path& authority_folder,
-                                            const settings::ServerAddress& server,
-                                            cluster::Serials known = {});
-std::string serial_in(const settings::TlsFiles& files);
-/// Fills a bundle's tls folder.
-settings::TlsFiles write_certificates(const std::filesystem::path& folder,
-                                      const cluster::PeerCertificates& certificates);
 
 /// `files` are by their paths within the folder.
 void write_private_files(const std::filesystem::path& folder,

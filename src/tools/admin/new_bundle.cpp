@@ -21,25 +21,20 @@ NewBundle::NewBundle(const std::filesystem::path& model_file, std::filesystem::p
     config_.popularity_file = "popularity.csv";
   }
   files_.merge(bundle_witnesses(config_.witnesses, model_file).files);
-  cluster::Serials known;  // The model's serial is above the last rebuild's bound, whatever this clock says.
   if (config_.tls) {
-    known.insert(serial_in(*config_.tls));
     if (authority_folder.empty()) authority_folder = model.parent_path();
-    if (!exists(authority_folder / "authority.key"))
+    if (!has_authority_in(authority_folder))
       throw InputError("the server needs a certificate. Name the folder with authority.key as --authority");
-    if (as_text(os::read_file(config_.tls->authority)).find(read_authority(authority_folder).certificate) ==
-        std::string_view::npos)
-      throw InputError(authority_folder.string() + " holds another authority than the servers'");
-    config_.tls = {"tls/authority.pem", "tls/server.pem", "tls/server.key"};
+    Certifier certifier(authority_folder);
+    certifier.follow(*config_.tls);
+    certificates_ = certifier.certify(config::find_server(servers, name).value().host);
+    config_.tls = settings::tls_files_in("tls");
   }
   config_.name = std::move(name);
   std::ignore = settings::parse_server_config(settings_text({1, servers}), folder_ / "server.toml");
   check_unused(folder_);
   os::make_folder(folder_);
   permissions(folder_, std::filesystem::perms::owner_all);
-  if (config_.tls)
-    certificates_ =
-        issue_certificate(authority_folder, config::find_server(servers, config_.name).value(), known);
 }
 
 std::string NewBundle::settings_text(const config::ServerList& list) const {
@@ -49,7 +44,7 @@ std::string NewBundle::settings_text(const config::ServerList& list) const {
 void NewBundle::write(const config::ServerList& list) const {
   write_private_files(folder_, files_);
   if (certificates_) {
-    write_certificates(folder_ / "tls", *certificates_);
+    certificates_->write(folder_ / "tls");
   } else {
     settings::write_peer_key(folder_ / "peer.key", settings::read_peer_key(config_));
   }

@@ -1,8 +1,7 @@
 // The bundle for a server that is added or moves, made from another server's.
 #pragma once
 
-#include "server/cluster/certificates.h"
-#include "server/settings/server_config.h"
+#include "tools/admin/certifier.h"
 
 namespace kestrel::admin {
 
@@ -16,9 +15,7 @@ class NewBundle {
   /// Call it only with a list that is committed, since servers take each other's word for that.
   void write(const config::ServerList& list) const;
   /// Of its certificate. Empty without TLS.
-  [[nodiscard]] std::string serial() const {
-    return certificates_ ? cluster::serial_of(certificates_->own.certificate) : "";
-  }
+  [[nodiscard]] std::string serial() const { return certificates_ ? certificates_->serial() : ""; }
 
  private:
   [[nodiscard]] std::string settings_text(const config::ServerList& list) const;
@@ -27,7 +24,7 @@ class NewBundle {
   std::string model_text_;
   settings::ServerConfig config_;  ///< With the new name, and paths within the bundle.
   std::map<std::filesystem::path, Bytes> files_;
-  std::optional<cluster::PeerCertificates> certificates_;
+  std::optional<TlsFolder> certificates_;
 };
 
 }  // namespace kestrel::admin

@@ -11,6 +11,7 @@
 #include "server/status/server_reports.h"
 #include "server/uplink/highest_air.h"
 #include "tools/admin/backup.h"
+#include "tools/admin/certifier.h"
 #include "tools/admin/create_feed.h"
 #include "tools/admin/salvage.h"
 #include "tools/admin/unfinished_start.h"
@@ -279,6 +280,20 @@ SettledState Restoration::settle(checkpoint::Checkpoint state, Past past, Operat
   require_current_key(config_, key_serial);
   if (past == Past::kWhole) require_key_everywhere(key_serial);
   return settle_authority(config_, std::move(state), past, *memories_, word);
+}
+
+void Restoration::require_known_revocations(const checkpoint::Checkpoint& backup) const {
+  const Memory saved = memory_of(backup);
+  const auto has_gone_on_from_it = [&](const Memory& each) {
+    return each.began_with(saved) &&
+           std::pair(each.lineage, each.version) >= std::pair(saved.lineage, saved.version);
+  };
+  if (!config_.tls || std::ranges::any_of(memories_.value(), has_gone_on_from_it)) return;
+  throw InputError(
+      "no disk knows whether a server was moved or removed after that backup, and its certificate would work "
+      "again. If one may have been, first give the servers new certificates with `kestrel certify --renew`. "
+      "To "
+      "vouch that they have new ones or that none has left, add --confirm-certificates");
 }
 
 /// A server with a revoked certificate would take the restore, and then be kept out by the others.

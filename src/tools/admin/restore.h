@@ -38,6 +38,10 @@ class Restoration {
   /// Adds to `state` what every server that answers knows, as `settle_authority` does. Changes nothing.
   [[nodiscard]] SettledState settle(checkpoint::Checkpoint state, Past past, OperatorsWord word);
 
+  /// Call after settle(). Throws InputError if only lost disks could know of a certificate that was revoked
+  /// after that backup.
+  void require_known_revocations(const checkpoint::Checkpoint& backup) const;
+
   /// Gives the servers that state under a new lineage, and gives that lineage once it is on their disks. An
   /// InputError leaves everything unchanged. Any other error says what has changed.
   Lineage begin(SettledState& settled);

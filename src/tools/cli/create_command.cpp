@@ -176,6 +176,7 @@ struct Create {
     }
     if (feed.tls) line("authority.pem", "for publishers, to check the servers' certificates");
     if (feed.tls) line("authority.key", "secret: move it offline");
+    if (feed.tls) line("authority.servers", "keep it with authority.key");
     line("root.key", "secret: move it offline");
     const ChannelTable& channels = feed.store.schema().channels;
     for (const ChannelIndex channel : ChannelSet::first(channels.names.size())) {

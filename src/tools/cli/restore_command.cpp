@@ -16,11 +16,14 @@ struct Restore {
   LineageFlags flags;
   bool rehearsal = false;
   bool dry_run = false;
+  bool certificates_confirmed = false;
 
   void declare(CLI::App& app) {
     app.add_option("--config", config_file, "The server.toml of the server on this machine")->required();
     app.add_option("backup", backup_file, "A file that `kestrel backup` wrote")->required();
     flags.declare(app);
+    app.add_flag("--confirm-certificates", certificates_confirmed,
+                 "You vouch that no server has left since the backup, or that the certificates are newer");
     app.add_flag("--rehearsal", rehearsal, "Restore another feed's backup, under this feed's id and keys");
     app.add_flag("--dry-run", dry_run, "Say what each server would give up, and change nothing");
     app.footer("It acts at once on every server that runs. All updates after the backup are discarded.");
@@ -38,6 +41,7 @@ struct Restore {
                                    dry_run);
     admin::SettledState settled = restoration.settle(
         std::move(backup), rehearsal ? admin::Past::kOfAnotherFeed : admin::Past::kMayBeLost, word);
+    if (!rehearsal && !certificates_confirmed) restoration.require_known_revocations(settled.state);
     fmt::print("{}", restoration.describe());
     if (dry_run) {
       fmt::print("{}The backup holds {}. Nothing has been changed.\n", settled.lines, held);
