@@ -11,7 +11,6 @@ from harness import kestrel, wait_until
 from rig.feed import Server
 from rig.programs import run
 from server_rig import members
-from test_known_faults import known_fault
 from test_new_histories import PLAIN, lists_members, lose, peer_context, start
 from test_old_disks import offered_version
 from test_server_changes import DISPLACED, await_end, change, place, refusal
