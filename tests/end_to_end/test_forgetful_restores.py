@@ -12,7 +12,7 @@ from rig.programs import Failure
 from terminal_daemon import Daemon
 from test_new_histories import PLAIN, lists_members, lose, start
 from test_revocations import assert_refused, renew
-from test_seats import await_reading, install, reading, seats, write_list
+from test_seats import await_reading, install, seats, write_list
 from test_server_changes import add, change, place
 
 

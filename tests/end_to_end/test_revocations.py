@@ -281,7 +281,7 @@ def test_an_older_copy_of_the_authority_certifies_a_server_like_a_current_bundle
 
 
 def with_one_authority(feed, serial=None):
-    """Gives it bundles as 0.6.0 made them, or with such a `serial` for its authority as earlier releases did."""
+    """Gives it bundles as 0.6.0 made them, or as earlier releases did if `serial` is like theirs."""
     (feed.folder / "authority.servers").unlink()
     if serial:
         pem, key = feed.folder / "authority.pem", feed.folder / "authority.key"

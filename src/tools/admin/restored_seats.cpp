@@ -107,6 +107,15 @@ void require_used_numbers(const OperatorsWord& word, std::span<const seats::Gran
       "the list lacks none, add --confirm-numbers");
 }
 
+/// Every disk has it, and so has a backup of 0.6.0 or earlier.
+std::optional<seats::Secret> held_master(const Memory& restored, std::span<const Memory> memories) {
+  if (has_master(restored.state.seats)) return restored.state.seats.master;
+  for (const Memory& each : memories) {
+    if (has_master(each.state.seats)) return each.state.seats.master;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::string settle_seats(const settings::ServerConfig& config, const ChannelTable& channels, Past past,
@@ -136,10 +145,7 @@ std::string settle_seats(const settings::ServerConfig& config, const ChannelTabl
   seats::SeatChange change = new_seat_change(config);
   if (word.root && (word.root->has_seats || known.exists() || (!knows_all && !word.seat_list.empty())))
     change.master = seats_master(*word.root);
-  if (has_master(own)) change.master = own.master;
-  for (const Memory& each : memories) {
-    if (has_master(each.state.seats)) change.master = each.state.seats.master;
-  }
+  if (const auto held = held_master(restored, memories)) change.master = held;
   if (!change.master && known.exists()) {
     throw InputError(
         "a backup does not hold the seats' keys, and no server here has them. Give the feed's root.key as "
