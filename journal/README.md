@@ -144,6 +144,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [marking-dropped-keys](marking-dropped-keys.md) | Keep declared sources in the log, and mark a dropped key in place of deleting it. | Its grace, by absence-only-marks |
 | [absence-only-marks](absence-only-marks.md) | Delete no key for its absence, infer no owner from rights, and refuse a file that ends within a row. | |
 | [live-values](live-values.md) | Log the fields that streams write, and let a file set those only when it lists a key. | |
+| [prices-declared](prices-declared.md) | Have the operator state the multiplier, the currency and the marks once, and confirm no total without a multiplier. | |
 
 ## Checking and measuring
 

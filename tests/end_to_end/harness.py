@@ -24,8 +24,10 @@ SCHEMA = {
         {"name": "name", "type": "text", "width": 24},
     ],
     "groups": [["bid", "ask", "last", "currency"]],
-    "valuation": {"price": ["last", "bid"], "currency": "currency"},
+    "valuation": {"price": ["last", "bid"], "currency": "currency", "default_multiplier": 1},
 }
+# What `kestrel draft` must be told of a file of shares.
+SHARE_PRICES = ("--multiplier", 1, "--currency", "as-given", "--no-price", 0)
 RECORDS = "symbol,bid,ask,last,currency,volume,name\n" + "".join(
     f"K{n:04},{n}.00,{n}.50,{n}.25,USD,{n * 100},Company {n}\n" for n in range(1, 1001)
 )

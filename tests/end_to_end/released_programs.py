@@ -7,7 +7,7 @@ import re
 import sys
 import textwrap
 
-from harness import BUILD, DEADLINE_S, KESTREL, ROOT, Feed
+from harness import BUILD, DEADLINE_S, KESTREL, ROOT, SHARE_PRICES, Feed
 from rig.programs import run
 
 sys.path.append(str(BUILD / "python"))
@@ -30,9 +30,11 @@ EXAMPLES = {
 
 
 def check_readme(tree, place):
-    """All but the last command, which runs until it is stopped."""
+    """All but the last command, which runs until it is stopped. A draft now needs the prices' terms."""
     blocks = (tree / "README.md").read_text().split("\n\n")
     commands = next(block for block in blocks if block.startswith("    build/kestrel draft"))
+    if "--multiplier" not in commands:
+        commands = commands.replace(" > schema.json", f" {' '.join(map(str, SHARE_PRICES))} > schema.json")
     (place / "build").mkdir()
     (place / "build" / "kestrel").symlink_to(KESTREL)
     script = "trap 'kill $(jobs -p); wait' EXIT\n" + textwrap.dedent(commands).rpartition("\n")[0]

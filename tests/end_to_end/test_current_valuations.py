@@ -134,7 +134,7 @@ def test_a_pinned_valuation_goes_without_names_that_do_not_air_in_time(make_feed
 def test_a_valuation_has_the_rules_of_its_own_version(make_feed, tmp_path):
     """A large batch keeps the new price's report waiting, while beacons announce the new rule."""
     feed, _ = with_slow_names(make_feed)
-    (tmp_path / "rule.json").write_text(json.dumps({"valuation": {"price": ["bid"], "currency": "currency"}}))
+    (tmp_path / "rule.json").write_text(json.dumps({"valuation": SCHEMA["valuation"] | {"price": ["bid"]}}))
     feed.redis().hset("K00000", mapping={"last": 20, "bid": 1})
     with Daemon(feed, tmp_path / "state") as daemon:
         seen = set()

@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from harness import kestrel
+from harness import SCHEMA, SHARE_PRICES, kestrel
 from test_importing import contents, load, saved
 
 DAY_ONE = "symbol,venue,last\n" + "".join(f"K{n},NSE,{n}.50\n" for n in range(10))
@@ -15,9 +15,9 @@ DAY_TWO = DAY_ONE.replace("K0,NSE,0.50\n", "").replace("K9,NSE,9.50", "K9,NSE,0.
 def feed_of(make_feed, tmp_path):
     """Drafts a schema with the options, and creates a feed without them."""
 
-    def make(text, *options, **settings):
+    def make(text, *options, terms=SHARE_PRICES, **settings):
         file = saved(tmp_path, text)
-        schema = json.loads(kestrel("draft", file, *options).stdout)
+        schema = json.loads(kestrel("draft", file, *terms, *options).stdout)
         return make_feed(schema=schema, records=file, **settings)
 
     return make
@@ -26,14 +26,40 @@ def feed_of(make_feed, tmp_path):
 def test_a_drafted_feed_values_a_portfolio(feed_of, tmp_path):
     feed = feed_of(
         'Name,Symbol,Last Price,Close,Currency,Multiplier\nAlpha,AAA,"$1,010.50",9,USD,1\n'
-        'Beta,="000001",N/A,20,USD,100\nFile Creation Time: 12:13,,,,,\n'
+        'Beta,="000001",N/A,20,USD,100\nFile Creation Time: 12:13,,,,,\n',
+        terms=("--multiplier", "Multiplier", "--currency", "Currency", "--no-price", "none"),
     )
     holdings = saved(tmp_path, "Symbol,Quantity\nAAA,10\n000001,5\n")
     assert "20,105.00" in kestrel("value", holdings, "--config", feed.folder / "terminal.toml").stdout
 
 
+def test_create_demands_what_the_prices_mean(tmp_path):
+    file, schema = saved(tmp_path, DAY_ONE), tmp_path / "schema.json"
+    schema.write_text(kestrel("draft", file, "--currency", "GBX").stdout)
+    refused = kestrel("create", tmp_path / "feed", "--schema", schema, "--records", file, check=False)
+    assert refused.returncode == 1 and not (tmp_path / "feed").exists()
+    assert (
+        "--multiplier" in refused.stderr
+        and "--no-price" in refused.stderr
+        and "--currency" not in refused.stderr
+    )
+
+
+def test_totals_are_unconfirmed_until_the_feed_has_a_multiplier(make_feed, tmp_path):
+    def total():
+        holdings = saved(tmp_path, "Symbol,Quantity\nK0100,1000\n")
+        return kestrel("value", holdings, "--config", feed.terminal_config, check=False).stdout.splitlines()[
+            0
+        ]
+
+    feed = make_feed(schema=SCHEMA | {"valuation": {"price": "last", "currency": "currency"}})
+    assert total() == "UNCONFIRMED total 100,250.00 USD"
+    kestrel("schema", "--multiplier", "0.01", "--config", feed.servers[0].config)
+    assert total() == "Total 1,002.50 USD"
+
+
 def test_a_roll_reads_the_file_as_create_did(make_feed, tmp_path):
-    schema = json.loads(kestrel("draft", saved(tmp_path, DAY_ONE)).stdout)
+    schema = json.loads(kestrel("draft", saved(tmp_path, DAY_ONE), *SHARE_PRICES).stdout)
     feed = make_feed("--no-value", "last=0.00", schema=schema, records=saved(tmp_path, DAY_ONE))
     kestrel("add-field", "bid", "--type", "int", "--config", feed.servers[0].config)
     load(feed, "-", "--replace", input=DAY_TWO)
@@ -57,7 +83,7 @@ def test_the_commands_that_a_refusal_names_accept_the_file(feed_of, tmp_path):
 
 
 def test_create_declares_a_source_that_was_edited(make_feed, tmp_path):
-    schema = json.loads(kestrel("draft", saved(tmp_path, DAY_ONE)).stdout)
+    schema = json.loads(kestrel("draft", saved(tmp_path, DAY_ONE), *SHARE_PRICES).stdout)
     (tmp_path / "schema.json").write_text(json.dumps(schema))
     file = saved(tmp_path, DAY_ONE.replace("last", "Px (INR)") + "End of file\n")
     draft = kestrel("source", "draft", file, "--name", "nse", "--schema", tmp_path / "schema.json").stdout

@@ -12,7 +12,7 @@ from decimal import Decimal
 
 import pytest
 
-from harness import DEADLINE_S, KESTREL, RECORDS, kestrel, wait_until
+from harness import DEADLINE_S, KESTREL, RECORDS, SHARE_PRICES, kestrel, wait_until
 
 KOSPI_COLUMNS = "captured,accepted,isin,bid5,bid4,bid3,bid2,bid1,ask1,ask2,ask3,ask4,ask5"
 # The commands in docs/importing.md, each with the file's number of records and one of its values.
@@ -68,7 +68,7 @@ def saved(tmp_path, content):
 @pytest.mark.parametrize("name", FILES)
 def test_every_real_file_loads(name, shared_data, make_feed):
     options, (count, key, values) = FILES[name]
-    schema = json.loads(kestrel("draft", shared_data / name, *options).stdout)
+    schema = json.loads(kestrel("draft", shared_data / name, *options, *SHARE_PRICES).stdout)
     feed = make_feed(*options, schema=schema, records=shared_data / name)
     for given in ([], options):
         assert f"{count} unchanged" in load(feed, shared_data / name, "--replace", "--dry-run", *given).stdout
@@ -79,7 +79,7 @@ def test_every_real_file_loads(name, shared_data, make_feed):
 
 def test_the_overnight_roll_between_two_real_days(shared_data, make_feed):
     first, second = sorted(shared_data.glob("nse-fo-bhavcopy-*.zip"))
-    schema = json.loads(kestrel("draft", first).stdout)
+    schema = json.loads(kestrel("draft", first, *SHARE_PRICES).stdout)
     feed = make_feed("--no-value", "LastPric=0.00", schema=schema, records=first, rate=40_000_000)
     first_values = contents(feed.redis(), fields := ["FinInstrmId", "ClsPric", "TtlTrfVal"])
     load(feed, second, "--replace")
@@ -127,7 +127,7 @@ def test_a_stated_footer_and_decimal_mark_are_obeyed_and_remembered(make_feed, t
     options = ("--footer-rows", 1, "--decimal-mark", ",")
     file = export("1.250", "END;2")
     assert kestrel("draft", file, "--footer-rows", 1, check=False).returncode == 1, "1.250 may be either"
-    schema = json.loads(kestrel("draft", file, *options).stdout)
+    schema = json.loads(kestrel("draft", file, *options, *SHARE_PRICES).stdout)
     assert (schema["import"]["footer_rows"], schema["import"]["decimal_mark"]) == (1, ",")
     del schema["import"]
     feed = make_feed(*options, schema=schema, records=file)
@@ -221,7 +221,7 @@ def test_a_part_that_is_too_large_is_split(make_feed, tmp_path, changed_first):
 def test_create_and_plan_read_standard_input(tmp_path):
     records = "symbol,bid\nAAA,1\nBBB,2\n"
     schema = tmp_path / "schema.json"
-    schema.write_text(kestrel("draft", "-", input=records).stdout)
+    schema.write_text(kestrel("draft", "-", *SHARE_PRICES, input=records).stdout)
     created = kestrel("create", tmp_path / "feed", "--schema", schema, "--records", "-", input=records)
     assert "with 2 records" in created.stdout
     plan = ["plan", "-", "--updates-per-second", 1]

@@ -13,7 +13,7 @@ from decimal import Decimal
 
 import pytest
 
-from harness import BUILD, DEADLINE_S, ROOT, kestrel
+from harness import BUILD, DEADLINE_S, ROOT, SHARE_PRICES, kestrel
 from rig import programs
 from test_installed_manual import dead_links
 
@@ -82,7 +82,7 @@ def test_the_packages_value_500_contracts_of_a_real_exchange_file(
     with zipfile.ZipFile(records) as archive:
         rows = list(csv.DictReader(io.StringIO(archive.read(archive.namelist()[0]).decode())))
     prices = {row["FinInstrmNm"]: Decimal(row["ClsPric"]) for row in rows[::80][:500]}
-    schema = json.loads(kestrel("draft", records).stdout)
+    schema = json.loads(kestrel("draft", records, *SHARE_PRICES).stdout)
     feed = make_feed(servers=3, schema=schema, records=records, rate=8_000_000)
     changed = next(iter(prices))
     prices[changed] = Decimal("1234.55")

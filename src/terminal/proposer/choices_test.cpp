@@ -448,6 +448,7 @@ TEST(RowChoices, TwoFactorsConflict) {
       Desk().confirm("Symbol,Qty,Type / AAA,10,Stock / AAA240621C10,2,Option", {{"Type", "listed"},
                                                                                 {"Type:Stock", "count"},
                                                                                 {"Type:Option", "times 100"},
+                                                                                {"line 2", "count"},
                                                                                 {"line 3", "times 100"}}),
       "partial 100 USD");
 }

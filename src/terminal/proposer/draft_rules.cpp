@@ -152,7 +152,9 @@ void doubt_holdings(Draft& draft) {
       continue;
     if (rule_of(draft.layout, use) != nullptr) continue;
     // A symbol alone does not show that a row is of the security that was confirmed.
-    if (draft.base.names_of(holding.symbol).contains(folded(holding.name))) continue;
+    if (draft.base.names_of(holding.symbol).contains(folded(holding.name)) &&
+        (use.shows_multiplier || multiplier_of(holding, draft.market)))
+      continue;
     const Row& row = draft.sheet.rows[index];
     std::string why = use.is_aliased ? "" : doubt_of_identity(holding, use, draft.market);
     if (why.empty() && !use.shows_multiplier) why = doubt_of_multiplier(holding, row, use, draft.market);

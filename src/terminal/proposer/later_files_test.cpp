@@ -120,13 +120,20 @@ TEST(Bonds, AreAskedAboutAtAnyPriceAndByTheirTerms) {
   EXPECT_EQ(basis_of("US88160RAG65", 5000, 310, "Tesla 2% 2024 convertible"), Basis::kUnconfirmed);
   EXPECT_EQ(basis_of("T4Q", 1234.56, 97, "Treasury 4.25% 2036"), Basis::kUnconfirmed);
   EXPECT_EQ(basis_of("UKT6", 1250, 97, "Treasury Gilt 07/03/2036"), Basis::kUnconfirmed);
-  EXPECT_EQ(basis_of("DE0005557508", 35, 14, "Deutsche Telekom"), Basis::kStandard);
-  EXPECT_EQ(basis_of("VTWO", 1000, 97, "Vanguard Russell 2000 ETF"), Basis::kStandard);
 }
 
 TEST(Bonds, AlsoIfNothingLooksLikeOne) {
-  const Basis basis = basis_of("ACME", 1250, 97, "Acme Inc");
-  expect_failure("as shares", [&] { EXPECT_EQ(basis, Basis::kUnconfirmed) << "it is valued as shares"; });
+  EXPECT_EQ(basis_of("ACME", 1250, 97, "Acme Inc"), Basis::kUnconfirmed);
+  EXPECT_EQ(Desk{.feed = "price currency bonds"}.value("AAA,10"), "unconfirmed 100 USD");
+  EXPECT_EQ(Desk{.feed = "price currency multiplier"}.value("AAA,10"), "100 USD");
+}
+
+TEST(Bonds, AlsoIfTheirNameWasConfirmedWhileTheFeedHadAMultiplier) {
+  Desk desk;
+  const std::string text = "Ticker,Name,Anzahl / CCC,Gamma,10";
+  ASSERT_EQ(desk.confirm(text), "1000 USD");
+  desk.feed = "price currency bonds";
+  EXPECT_EQ(desk.value(text), "unconfirmed 1000 USD");
 }
 
 TEST(Funds, AreAskedAboutOnceInEachPortfolio) {
@@ -373,8 +380,11 @@ TEST(Totals, OfOnlyTheLastRowsOrWithoutTheirSignsAreAskedAbout) {
 TEST(Factors, ThatDifferFromTheMultiplierAreAskedAboutOnce) {
   Desk desk;
   const std::string text = "Ticker,Type,Qty / AAA,Stock,10 / AAA240621C10,Option,2";
-  ASSERT_EQ(desk.confirm(text, {{"Type:Option", "times 10"}, {"Type:Stock", "count"}, {"line 3", "count"}}),
-            "140 USD");
+  ASSERT_EQ(
+      desk.confirm(
+          text,
+          {{"Type:Option", "times 10"}, {"Type:Stock", "count"}, {"line 2", "count"}, {"line 3", "count"}}),
+      "140 USD");
   desk.feed += " multiplier";
   EXPECT_EQ(desk.value(text), "unconfirmed 4100 USD");
   EXPECT_EQ(desk.confirm(text), "4100 USD");
@@ -411,8 +421,11 @@ TEST(Names, AlsoBeforeTheyHaveAired) {
 TEST(Factors, AreNotAppliedOnTopOfMultipliersThatTheFeedGains) {
   Desk desk;
   const std::string text = "Ticker,Type,Qty / AAA,Stock,10 / AAA240621C10,Option,2";
-  ASSERT_EQ(desk.confirm(text, {{"Type:Option", "times 100"}, {"Type:Stock", "count"}, {"line 3", "count"}}),
-            "500 USD");
+  ASSERT_EQ(
+      desk.confirm(
+          text,
+          {{"Type:Option", "times 100"}, {"Type:Stock", "count"}, {"line 2", "count"}, {"line 3", "count"}}),
+      "500 USD");
   desk.feed += " multiplier";
   EXPECT_EQ(desk.value(text), "partial 100 USD");
   EXPECT_EQ(desk.confirm(text, {{"Type:Option", "count"}}), "500 USD");

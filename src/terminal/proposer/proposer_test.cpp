@@ -350,8 +350,8 @@ TEST(Checks, AFilesCurrencyNeverSuppliesTheFeeds) {
 TEST(Checks, APriceThatFallsWhileItIsWatchedStaysInTheTotal) {
   const HoldingsFile file{.sheet = read_holdings(csv::whole_text("Symbol,Qty,Price\nAAA,10,10\n"))};
   Market market;
-  market.learn("AAA", {true, 10, "USD"});
-  EXPECT_FALSE(market.learn("AAA", {true, 4, "USD"}));
+  market.learn("AAA", {true, 10, "USD", Amount::parse("1")});
+  EXPECT_FALSE(market.learn("AAA", {true, 4, "USD", Amount::parse("1")}));
   const Portfolio portfolio = settle(file, proposer::propose, market);
   EXPECT_EQ(portfolio.basis, Basis::kStandard);
   EXPECT_EQ(portfolio.holdings.at(0).doubt, "");

@@ -14,7 +14,6 @@ namespace {
 
 using namespace valuation;
 
-constexpr double kLeastFace = 100;
 constexpr std::string_view kMayChange = "it may change what is held";
 
 Guess open_guess(Effect effect, std::string_view why) {
@@ -23,14 +22,6 @@ Guess open_guess(Effect effect, std::string_view why) {
 
 bool is_flag(std::string_view cell) {
   return cell.empty() || cell == "0" || cell == "1" || cell == "2" || cell == "-1";
-}
-
-/// With a C or a P before its strike, or after it.
-bool ends_like_option(std::string_view key) {
-  const std::size_t letter = key.find_last_not_of("0123456789.");
-  if (letter == std::string::npos) return false;
-  if (letter + 1 < key.size()) return letter > 6 && (key[letter] == 'C' || key[letter] == 'P');
-  return Words{"c p call put"}.are(key.substr(key.find_last_of("0123456789") + 1));
 }
 
 Guess guess_word(const Column& column, const std::string& key, bool has_sides, bool has_longs,
@@ -83,58 +74,6 @@ std::optional<Guess> guess_holding(const UnruledRow& line, const std::string& te
 
 std::ptrdiff_t digits_in(std::string_view text) {
   return std::ranges::count_if(text, [](char byte) { return byte >= '0' && byte <= '9'; });
-}
-
-/// A CUSIP, an ISIN, or a ticker with a coupon and a date.
-bool is_like_bonds_key(std::string_view key) {
-  if (digits_in(key) < 5 || key.back() > '9') return false;
-  return (key.size() == 9 && (key.front() <= '9' || digits_in(key) < 8)) ||
-         (key.size() == 12 && digits_in(key.substr(0, 2)) == 0) || key.find(' ') != std::string::npos;
-}
-
-std::optional<Amount> multiplier_of(const Holding& holding, Market& market) {
-  const Quote& quote = market.need(holding.key);
-  return quote.multiplier ? quote.multiplier : holding.multiplier;
-}
-
-/// A coupon and a year, or a whole date.
-bool has_bonds_terms(std::string_view name) {
-  return digits_in(name) > 2 && (name.find('%') != std::string::npos || std::ranges::count(name, '/') > 1);
-}
-
-bool may_be_bond(const Holding& holding, const Row& row, const RowReading& use, Market& market) {
-  const auto is_price_in_percent = [&](const std::string& cell) {
-    return cell.ends_with('%') && any_number_in(cell).value_or(Amount()).approximate() == use.price;
-  };
-  if (std::ranges::any_of(row.cells, is_price_in_percent)) return true;
-  const double price = market.need(holding.key).price.value_or(0);
-  const double face = std::abs(use.quantity.value_or(Amount()).approximate());
-  // To ask for the feed's name is to wait for it, which a few shares are spared.
-  if (face >= kLeastFace &&
-      (has_bonds_terms(holding.name) ||
-       has_bonds_terms(face >= 1000 && digits_in(holding.key) > 0 ? market.name(holding.key) : "")))
-    return true;
-  // A bond in default or a convertible may have any price.
-  if (price <= 20 || price >= 160)
-    return is_like_bonds_key(holding.key) && face > 0 && std::fmod(face, 1000) == 0;
-  const auto is_cost_in_percent = [&](const std::string& cell) {
-    const double cost = any_number_in(cell).value_or(Amount()).approximate() / face;
-    return cost > 0.6 && cost < 1.4 && cost != 1;
-  };
-  const std::string& key = holding.key;
-  if (std::fmod(face, 1000) == 0 && price > 60 && price < 140 &&
-      (digits_in(key) > 1 || std::ranges::any_of(row.cells, is_cost_in_percent)))
-    return true;
-  const auto has_coupon = [](std::string_view name) { return name.find('%') != std::string::npos; };
-  if (!is_like_bonds_key(key))
-    return face >= kLeastFace && (has_coupon(holding.name) ||
-                                  (digits_in(key) > 1 && key.front() > '9' && has_coupon(market.name(key))));
-  // A bond's name has its coupon or its year. It may also be just its issuer's, like a share's.
-  const auto is_bonds = [](std::string_view name) { return digits_in(name) > 0 || kBondWords.in(name); };
-  const std::string_view name = market.name(key);
-  const bool is_round = face >= 1000 && std::fmod(face, 100) == 0;
-  return is_bonds(holding.name) || is_bonds(name) || is_round ||
-         (face >= kLeastFace && (name.empty() || std::abs(price - 100) < 15));
 }
 
 }  // namespace
@@ -245,22 +184,19 @@ std::string doubt_of_identity(const Holding& holding, const RowReading& use, Mar
   return warns ? "its name may be that of another security" : "";
 }
 
+std::optional<Amount> multiplier_of(const Holding& holding, Market& market) {
+  const Quote& quote = market.need(holding.key);
+  return quote.multiplier ? quote.multiplier : holding.multiplier;
+}
+
 std::string doubt_of_multiplier(const Holding& holding, const Row& row, const RowReading& use,
                                 Market& market) {
   const std::optional<Amount> multiplier = multiplier_of(holding, market);
-  const std::ptrdiff_t digits = digits_in(holding.key);
-  if (!multiplier && digits > 4 && holding.key.size() > 8 && ends_like_option(holding.key))
-    return "an option? The feed gives no multiplier";
-  if (!multiplier && may_be_bond(holding, row, use, market))
-    return "a bond, priced in percent? The feed gives no multiplier";
-  return doubt_of_class(holding, row, use, market);
-}
-
-std::string doubt_of_class(const Holding& holding, const Row& row, const RowReading& use, Market& market) {
-  const std::optional<Amount> multiplier = multiplier_of(holding, market);
+  if (!multiplier)
+    return "shares, or a bond or a contract? The feed gives no multiplier: see `kestrel schema --multiplier`";
   const std::ptrdiff_t digits = digits_in(holding.key);
   // A multiplier of 1 under a ticker of letters may be that of the issuer's share.
-  if (multiplier && (digits > 0 || multiplier->approximate() != 1 || use.is_borne_out)) return {};
+  if (digits > 0 || multiplier->approximate() != 1 || use.is_borne_out) return {};
   // A few units under a ticker of letters, at its price, are no face value.
   const bool is_like_fund =
       use.is_borne_out && digits == 0 && std::abs(use.quantity.value_or(Amount()).approximate()) < 1000;

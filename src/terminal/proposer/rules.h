@@ -45,13 +45,12 @@ std::optional<Guess> guess_line(const UnruledRow& line);
 std::string doubt_of_identity(const valuation::Holding& holding, const valuation::RowReading& use,
                               valuation::Market& market);
 
+/// The feed's, or else the file's.
+std::optional<valuation::Amount> multiplier_of(const valuation::Holding& holding, valuation::Market& market);
+
 /// Why its quantity times its price may not be its worth. Empty if there is no sign.
 std::string doubt_of_multiplier(const valuation::Holding& holding, const valuation::Row& row,
                                 const valuation::RowReading& use, valuation::Market& market);
-
-/// The part of that which rests on the row's own words, and not on what the feed's key is.
-std::string doubt_of_class(const valuation::Holding& holding, const valuation::Row& row,
-                           const valuation::RowReading& use, valuation::Market& market);
 
 /// The one that a line of cash or its header names. It may be "$", or empty.
 std::string currency_of_cash(const valuation::Row& row, const valuation::Table& table,

@@ -86,7 +86,8 @@ inline std::string name_in_feed(const std::string& key) {
 using Answers = std::map<std::string, std::string>;
 
 struct Desk {
-  std::string feed = "price currency";  ///< Its rules, which may also have multiplier and name.
+  std::string feed = "price currency";  ///< Its rules, which may also have multiplier and name, and "bonds"
+                                        ///< if any key may be one.
   bool names_have_aired = true;
   HoldingsFile file;
   Valuation last;
@@ -134,7 +135,8 @@ struct Desk {
     return {.prices = {"price"},
             .currency = field("currency"),
             .multiplier = field("multiplier"),
-            .name = field("name")};
+            .name = field("name"),
+            .default_multiplier = lists_only_shares() ? Amount::parse("1") : std::nullopt};
   }
 
   [[nodiscard]] Answer answer_for(const std::vector<std::string>& keys) const {
@@ -145,6 +147,17 @@ struct Desk {
   }
 
  private:
+  /// Only then may its operator give one multiplier for all. It lists what the file holds.
+  [[nodiscard]] bool lists_only_shares() const {
+    const std::set<std::string> others{"AAA240621C10", "BOND29", "JGB30", "459200KC4", "DE0001102580"};
+    const auto is_other = [&](const std::string& key) { return others.contains(key); };
+    const auto has_other = [&](const Row& row) { return std::ranges::any_of(row.cells, is_other); };
+    const auto names_other = [&](const auto& alias) { return is_other(alias.second); };
+    return feed.find("multiplier") == std::string::npos && feed.find("bonds") == std::string::npos &&
+           std::ranges::none_of(file.sheet.rows, has_other) &&
+           std::ranges::none_of(file.aliases, names_other);
+  }
+
   std::string value_again() {
     Market market(!rules().name.empty());
     std::shared_ptr<const Portfolio> portfolio;

@@ -106,7 +106,15 @@ class TestFeed {
   Instant started_ = os::local_now();
   FeedTime wall_at_start_ = os::wall_now();
   Instant committed_;
-  store::Store store_ = store_testing::loaded_store(kRecords);
+  static store::Store store_of_shares() {
+    store::Store shares = store_testing::loaded_store(kRecords);
+    Schema schema = shares.schema();
+    schema.valuation = R"({"default_multiplier": 1})";
+    shares.extend_schema(schema);
+    return shares;
+  }
+
+  store::Store store_ = store_of_shares();
   Lineage on_air_ = 0;
   std::unique_ptr<broadcast::Broadcaster> broadcaster_;
 };

@@ -126,6 +126,7 @@ struct Create {
     if (folder.empty() || market_flags.schema_file.empty())
       throw InputError("a folder and --schema are required");
     admin::check_unused(folder);
+    market_flags.check_rules();
     // A bad file is refused here, and not when a server starts.
     if (!popularity_file.empty()) uplink::read_popular_keys(popularity_file, 1);
     auto witnesses = witnesses_for(settings);

@@ -120,6 +120,17 @@ void MarketFlags::declare(CLI::App& app) {
   add_import_options(app, options);
 }
 
+void MarketFlags::check_rules() const {
+  const nlohmann::ordered_json rules = parse_schema_object(text_of_file(schema_file))["valuation"];
+  if (const std::string open = drafting::open_questions(rules.dump()); !open.empty()) {
+    throw InputError(fmt::format("{} leaves open what its prices mean. Run `kestrel draft` again with:{}",
+                                 schema_file, open));
+  }
+  if (rules.is_object() && !rules.contains("multiplier") && !rules.contains("default_multiplier"))
+    print_notes(
+        {R"(The rules of valuation have no "multiplier" or "default_multiplier", so totals will be unconfirmed)"});
+}
+
 Market MarketFlags::read(const broadcast::AirSettings& air) const {
   std::optional<importer::InputFile> file;
   if (!records_file.empty()) file.emplace(records_file);

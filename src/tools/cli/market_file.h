@@ -37,6 +37,8 @@ struct MarketFlags {
 
   /// Declares --source, --channel, --keep-marks and the import options.
   void declare(CLI::App& app);
+  /// Throws InputError if the schema's file is a draft with open questions.
+  void check_rules() const;
   /// Prints what was guessed. Throws InputError.
   [[nodiscard]] Market read(const broadcast::AirSettings& air) const;
 };

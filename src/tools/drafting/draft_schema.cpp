@@ -163,7 +163,8 @@ std::vector<Candidate> profile_columns(const importer::InputFile& file, Outline&
   return candidates;
 }
 
-DraftedSchema draft_fields(const importer::InputFile& file, importer::ImportOptions options) {
+DraftedSchema draft_fields(const importer::InputFile& file, importer::ImportOptions options,
+                           const PriceTerms& terms) {
   Outline outline = outline_of(file, options, options.key_columns);
   importer::Source& source = outline.source;
   DraftedSchema draft{.notes = outline.notes};
@@ -184,7 +185,7 @@ DraftedSchema draft_fields(const importer::InputFile& file, importer::ImportOpti
       options.apostrophe_thousands = true;
   }
   check_fields(draft.schema.fields);
-  const DraftedRules rules = draft_valuation(file, source, draft.schema, draft.notes);
+  const DraftedRules rules = draft_valuation(file, source, draft.schema, terms, draft.notes);
   draft.schema.valuation = rules.json;
   options.no_value.insert(options.no_value.end(), rules.no_value.begin(), rules.no_value.end());
   if (!source.has_header) options.column_names = outline.names;
@@ -194,10 +195,11 @@ DraftedSchema draft_fields(const importer::InputFile& file, importer::ImportOpti
 
 }  // namespace
 
-DraftedSchema draft_schema(const importer::InputFile& file, const importer::ImportOptions& options) {
+DraftedSchema draft_schema(const importer::InputFile& file, const importer::ImportOptions& options,
+                           const PriceTerms& terms) {
   DraftedSchema draft;
   try {
-    draft = draft_fields(file, options);
+    draft = draft_fields(file, options, terms);
   } catch (const InputError& error) {
     throw InputError(fmt::format("{}: {}", file.name(), error.what()));
   }

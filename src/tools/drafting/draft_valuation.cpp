@@ -12,7 +12,6 @@
 #include "base/csv/placeholder.h"
 #include "base/record/text.h"
 #include "tools/drafting/draft_source.h"
-#include "tools/drafting/price_doubts.h"
 #include "tools/importer/column_reader.h"
 #include "tools/importer/number_cell.h"
 
@@ -35,8 +34,6 @@ constexpr std::array kMultipliers = {"(contract|price)?(multiplier|mult)|pointva
                                      "contractsize|kontraktgröße"};
 constexpr std::array kNames = {"(security|instrument|company|long|full)?name|bezeichnung",
                                "(security)?description|company|security"};
-constexpr std::array kSignsOfContracts = {"(strike|strk)(price?)?", "(newbrd)?lot(size|qty)",
-                                          "(option)?expir(y|ation)(date)?"};
 constexpr std::string_view kCurrencyCodes = "USD|EUR|GBP|GBX|JPY|CHF|CAD|AUD|INR|CNY|HKD|KRW|SEK|NOK|DKK|SGD";
 /// These are not looked for at the end of a name, where some would end a word.
 constexpr std::string_view kRarerCodes =
@@ -61,7 +58,6 @@ struct RuleColumn {
   importer::ColumnReader reader;
   std::optional<std::pair<std::int64_t, std::int64_t>> range;  ///< But for the marks.
   std::set<std::string> marks;                                 ///< Numbers that vendors write for no value.
-  std::vector<std::int64_t> numbers;                           ///< All but the marks.
   std::set<std::string> texts;
   std::ptrdiff_t agreement = 0;  ///< Rows in which it is near the first price, less those in which it is not.
   bool has_sign = false;
@@ -81,7 +77,7 @@ struct RuleColumn {
       marks.insert(*plain);
       return 0;
     }
-    numbers.push_back(number);
+
     range = {std::min(number, range ? range->first : number),
              std::max(number, range ? range->second : number)};
     return static_cast<double>(number) / std::pow(10, field->scale);
@@ -112,10 +108,8 @@ struct RuleColumn {
   void describe(std::string_view role, Notes& notes) const {
     const std::string name = in_quotes(field->name);
     if (range) {
-      notes.push_back(fmt::format(
-          "The {} {} runs from {} to {}{}", role, name, format_value(*field, range->first),
-          format_value(*field, range->second),
-          range->first < 0 ? ". If a negative one stands for no value, give it to --no-value" : ""));
+      notes.push_back(fmt::format("The {} {} runs from {} to {}", role, name,
+                                  format_value(*field, range->first), format_value(*field, range->second)));
     }
     for (const std::string& mark : marks)
       notes.push_back(fmt::format("Took {} in {} for a mark of no {}", mark, name, role));
@@ -197,18 +191,6 @@ std::string doubt_on_currency(const importer::Source& source, const RuleColumns&
   return "";
 }
 
-/// Why the numbers may not be the prices that they seem, or nothing.
-std::string doubt_on_prices(const RuleColumns& prices, const PoundPrices& pounds) {
-  if (pounds.may_be_pence())
-    return "its prices in GBP are so high that they may be pence. If they are, write GBX for them";
-  for (const RuleColumn& price : prices) {
-    if (const std::optional<std::int64_t> mark = suspected_mark(price.numbers, *price.field))
-      return fmt::format("{} in {} may stand for no value. If it does, give it to --no-value",
-                         format_value(*price.field, *mark), in_quotes(price.field->name));
-  }
-  return "";
-}
-
 RuleColumns price_columns(const importer::Source& source, const Schema& schema) {
   RuleColumns found = named_like(source, schema, kPrices, {FieldType::kInt, FieldType::kDecimal});
   if (found.empty()) {
@@ -227,15 +209,11 @@ RuleColumns price_columns(const importer::Source& source, const Schema& schema) 
   return prices;
 }
 
-PoundPrices study_columns(const importer::InputFile& file, const importer::Source& source,
-                          RuleColumns& prices, RuleColumns& currencies, RuleColumns& multipliers,
-                          RuleColumns& others) {
+void study_columns(const importer::InputFile& file, const importer::Source& source, RuleColumns& prices,
+                   RuleColumns& currencies, RuleColumns& multipliers, RuleColumns& others) {
   const char mark = source.decimal_mark.value_or('.');
   RuleColumn& price = prices.front();
-  const std::string named = currency_named_by(price.field->name);
-  PoundPrices pounds(*price.field);
   for_each_full_row(file, source, [&](const csv::TableRow& row) {
-    const std::size_t priced = price.numbers.size();
     const double first = price.add(row, mark);
     for (RuleColumn& other : std::span(prices).subspan(1)) {
       if (const double number = other.add(row, mark); number != 0 && first != 0)
@@ -245,12 +223,7 @@ PoundPrices study_columns(const importer::InputFile& file, const importer::Sourc
     for (RuleColumns* columns : {&currencies, &multipliers, &others}) {
       for (RuleColumn& column : *columns) column.add(row, mark);
     }
-    if (price.numbers.size() == priced) return;
-    pounds.add(
-        currencies.empty() ? std::string_view(named) : csv::trimmed(currencies.front().reader.filled(row)),
-        price.numbers.back());
   });
-  return pounds;
 }
 
 /// A column that is mostly far from the price, such as a fund's whole NAV, cannot stand in for it.
@@ -275,81 +248,123 @@ void propose_prices(RuleColumns& prices, nlohmann::ordered_json& rules, Notes& n
   for (RuleColumn& price : prices) {
     rules["price"].push_back(price.field->name);
     if (has_negatives) std::erase_if(price.marks, is_minus_one);
-    for (const std::string& mark : price.marks) rules["no_value"].push_back(mark);
+    for (const std::string& mark : price.marks) {
+      if (std::ranges::count(rules["no_value"], nlohmann::ordered_json(mark)) == 0)
+        rules["no_value"].push_back(mark);
+    }
     price.describe("price", notes);
   }
 }
 
-void propose_multiplier(const RuleColumn& multiplier, nlohmann::ordered_json& rules, DraftedRules& draft,
-                        Notes& notes) {
-  const std::string& name = multiplier.field->name;
-  rules["multiplier"] = name;
-  multiplier.describe("multiplier", notes);
-  for (const std::string& mark : multiplier.marks) draft.no_value.push_back(fmt::format("{}={}", name, mark));
+RuleColumns columns_filling(const std::string& field, const importer::Source& source, const Schema& schema) {
+  const auto column = std::ranges::find(source.columns, field, &importer::SourceColumn::field);
+  const std::optional<FieldIndex> index = schema.find(field);
+  if (!index || column == source.columns.end()) return {};
+  return {{.field = &schema.fields[*index],
+           .reader = {source, static_cast<std::size_t>(column - source.columns.begin())}}};
 }
+
+/// The column that the operator names, or while that is open, the one that is named like a multiplier.
+RuleColumns multiplier_columns(const importer::Source& source, const Schema& schema, const PriceTerms& terms,
+                               nlohmann::ordered_json& rules) {
+  set_multiplier(rules, terms.multiplier, schema);
+  if (rules.contains("multiplier")) return columns_filling(rules["multiplier"], source, schema);
+  RuleColumns named =
+      named_like(source, schema, kMultipliers, {FieldType::kInt, FieldType::kDecimal, FieldType::kText});
+  if (named.empty() || terms.multiplier.empty()) return named;
+  throw InputError(
+      fmt::format("it has the column {}, which --multiplier {} would override. Give --multiplier that "
+                  "column, or leave it out with --ignore-columns",
+                  in_quotes(named.front().field->name), terms.multiplier.front()));
+}
+
+/// What the rules are to say of the currency, or else why they cannot.
+struct Currency {
+  std::string code;
+  RuleColumns columns;
+  RuleColumns others;  ///< Where else the file may name currencies.
+  bool is_given = false;
+
+  Currency(const importer::Source& source, const Schema& schema, const PriceTerms& terms,
+           const RuleColumn& price)
+      : is_given(!terms.currency.empty() && terms.currency != kAsGiven) {
+    if (!is_given) {
+      code = currency_named_by(price.field->name);
+      if (!code.empty()) return;
+      columns = named_like(source, schema, kCurrencies, {FieldType::kText, FieldType::kInt});
+      others = text_columns(source, schema);
+      return;
+    }
+    columns = columns_filling(terms.currency, source, schema);
+    if (columns.empty()) code = terms.currency;
+    if (columns.empty() ? !RE2::FullMatch(code, "[A-Z]{2}[A-Za-z]")
+                        : columns.front().field->type != FieldType::kText)
+      throw InputError(
+          fmt::format("--currency {} is neither a column of text, nor a code such as USD, nor {}",
+                      in_quotes(terms.currency), kAsGiven));
+  }
+
+  /// Once the columns have been studied. Empty if there is none.
+  std::string doubt(const importer::Source& source, const RuleColumns& prices) {
+    if (is_given) return "";
+    if (!columns.empty() && columns.front().has_twin)
+      return "another column may be meant in place of " + in_quotes(columns.front().field->name);
+    if (std::ranges::all_of(columns, &RuleColumn::holds_dates)) columns.clear();
+    const auto mixed = std::ranges::find_if(others, &RuleColumn::has_several_currencies);
+    if (columns.empty() && mixed != others.end())
+      return in_quotes(mixed->field->name) + " has several currencies, which may be the price's";
+    if (!columns.empty() && columns.front().field->type != FieldType::kText)
+      return in_quotes(columns.front().field->name) + " holds no currencies' codes";
+    if (!code.empty() && code != "GBP") return "";
+    return doubt_on_currency(source, prices, columns.empty() ? nullptr : columns.data());
+  }
+};
 
 }  // namespace
 
 DraftedRules draft_valuation(const importer::InputFile& file, const importer::Source& source,
-                             const Schema& schema, Notes& notes) {
-  const auto propose_none = [&](std::string_view reason) {
-    notes.push_back(fmt::format(
-        R"(Proposed no rules for valuing portfolios: {}. Add "valuation" with a "price", and a "currency" or a "default_currency")",
-        reason));
+                             const Schema& schema, const PriceTerms& terms, Notes& notes) {
+  const auto propose_none = [&](std::string_view reason, std::string_view remedy) {
+    notes.push_back(fmt::format("Proposed no rules for valuing portfolios: {}. {}", reason, remedy));
     return DraftedRules();
   };
+  constexpr std::string_view kByHand = R"(Add "valuation" with a "price", a currency and a multiplier)";
   RuleColumns prices = price_columns(source, schema);
-  if (prices.empty()) return propose_none("no one column of numbers is named like a price");
-  RuleColumns currencies = named_like(source, schema, kCurrencies, {FieldType::kText, FieldType::kInt});
-  RuleColumns multipliers =
-      named_like(source, schema, kMultipliers, {FieldType::kInt, FieldType::kDecimal, FieldType::kText});
-  const std::string named = currency_named_by(prices.front().field->name);
-  if (!named.empty()) currencies.clear();
-  for (const RuleColumns* columns : {&prices, &currencies, &multipliers}) {
-    if (!columns->empty() && columns->front().has_twin)
-      return propose_none("another column may be meant in place of " +
-                          in_quotes(columns->front().field->name));
-  }
-  RuleColumns others = named.empty() ? text_columns(source, schema) : RuleColumns();
-  const PoundPrices pounds = study_columns(file, source, prices, currencies, multipliers, others);
-  if (std::ranges::all_of(currencies, &RuleColumn::holds_dates)) currencies.clear();
-  const auto mixed = std::ranges::find_if(others, &RuleColumn::has_several_currencies);
-  if (currencies.empty() && mixed != others.end())
-    return propose_none(in_quotes(mixed->field->name) + " has several currencies, which may be the price's");
+  if (prices.empty()) return propose_none("no one column of numbers is named like a price", kByHand);
+  if (prices.front().has_twin)
+    return propose_none("another column may be meant in place of " + in_quotes(prices.front().field->name),
+                        kByHand);
+  nlohmann::ordered_json rules = {{"price", nlohmann::json::array()}, {"no_value", marks_of(terms)}};
+  RuleColumns multipliers = multiplier_columns(source, schema, terms, rules);
+  Currency currency(source, schema, terms, prices.front());
+  study_columns(file, source, prices, currency.columns, multipliers, currency.others);
   prices = without_strays(prices);
-  nlohmann::ordered_json rules = {{"price", nlohmann::json::array()},
-                                  {"no_value", nlohmann::ordered_json::array({"0"})}};
-  const RuleColumn* currency = currencies.empty() ? nullptr : currencies.data();
-  const std::string doubt = doubt_on_currency(source, prices, currency);
-  if (!doubt.empty() && (named.empty() || named == "GBP")) return propose_none(doubt);
-  if (named.empty() && currency != nullptr && currency->field->type != FieldType::kText)
-    return propose_none(in_quotes(currency->field->name) + " holds no currencies' codes");
-  if (!multipliers.empty() &&
-      (multipliers.front().field->type == FieldType::kText || is_decorated(multipliers.front().field->name)))
-    return propose_none(in_quotes(multipliers.front().field->name) + " is not a plain multiplier");
-  if (const std::string odd = doubt_on_prices(prices, pounds); !odd.empty()) return propose_none(odd);
+  if (const std::string doubt = currency.doubt(source, prices); !doubt.empty())
+    return propose_none(doubt, "Give --currency a column or a code");
   propose_prices(prices, rules, notes);
-  if (!named.empty()) rules["default_currency"] = named;
-  if (named.empty() && currency != nullptr) rules["currency"] = currency->field->name;
-  if (named.empty() && currency == nullptr)
+  if (!currency.code.empty()) {
+    rules["default_currency"] = currency.code;
+  } else if (!currency.columns.empty()) {
+    rules["currency"] = currency.columns.front().field->name;
+  } else {
     notes.emplace_back(
-        R"(The file names no currency, so totals will have none. If its prices are all in one, add a "default_currency")");
+        "The file names no currency, so totals will have none unless --currency gives its code");
+  }
   DraftedRules draft;
   if (!multipliers.empty()) {
-    propose_multiplier(multipliers.front(), rules, draft, notes);
-  } else if (const RuleColumns signs =
-                 named_like(source, schema, kSignsOfContracts,
-                            {FieldType::kInt, FieldType::kDecimal, FieldType::kText, FieldType::kTimestamp});
-             !signs.empty()) {
-    notes.push_back(fmt::format(
-        R"(The file has {}, and no multiplier. If holdings count contracts and not units, add a "multiplier" or a "default_multiplier")",
-        in_quotes(signs.front().field->name)));
+    const RuleColumn& multiplier = multipliers.front();
+    multiplier.describe("multiplier", notes);
+    for (const std::string& mark : multiplier.marks)
+      draft.no_value.push_back(fmt::format("{}={}", multiplier.field->name, mark));
   }
   if (const RuleColumns names = named_like(source, schema, kNames, {FieldType::kText});
       !names.empty() && !names.front().has_twin)
     rules["name"] = names.front().field->name;
+  notes.push_back("Proposed these rules for valuing portfolios, from the columns' names: " + rules.dump());
+  leave_open(rules, terms);
   draft.json = rules.dump();
-  notes.push_back("Proposed these rules for valuing portfolios, from the columns' names: " + draft.json);
+  if (const std::string open = open_questions(draft.json); !open.empty())
+    notes.push_back("No file shows these, and `create` needs them. Draft again with:" + open);
   return draft;
 }
 

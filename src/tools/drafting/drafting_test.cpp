@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <fstream>
+#include <nlohmann/json.hpp>
 
 #include "base/os/scratch_folder.h"
 #include "base/record/drop_mark.h"
@@ -54,7 +55,7 @@ struct Draft : testing::Test {
   /// Drafts a schema with the options, and creates a feed without them.
   std::string drafted(std::string_view text, const ImportOptions& options = {}) {
     try {
-      const DraftedSchema draft = draft_schema(saved(text), options);
+      const DraftedSchema draft = draft_schema(saved(text), options, terms);
       notes = fmt::to_string(fmt::join(draft.notes, "\n"));
       schema = schema_from_json(schema_to_json(draft.schema));
     } catch (const InputError& error) {
@@ -66,7 +67,10 @@ struct Draft : testing::Test {
   std::string rules_for(std::string_view text) {
     schema = {};
     EXPECT_THAT(drafted(text), Not(HasSubstr("file.csv")));
-    return schema.valuation;
+    if (schema.valuation.empty()) return "";
+    nlohmann::ordered_json proposed = nlohmann::ordered_json::parse(schema.valuation);
+    proposed.erase("open");
+    return proposed.dump();
   }
 
   std::string spelled(const Row& row) const {
@@ -94,6 +98,7 @@ struct Draft : testing::Test {
   Schema schema;
   importer::Source source;
   std::string notes;
+  PriceTerms terms;
 };
 
 TEST_F(Draft, ReadsAnOptionChain) {
@@ -277,7 +282,7 @@ TEST_F(Draft, KeepsEachFieldsMarksWhenTheColumnsAreNamed) {
 TEST_F(Draft, ProposesNoRulesIfTwoColumnsSuitOne) {
   for (const char* text : {"symbol,price,price currency,trading currency\nAAA,1.5,USD,USD\n",
                            "symbol,price,currency,currency\nAAA,1.5,USD,EUR\n",
-                           "symbol,price,contract multiplier,point value\nAAA,1.5,50,50\n",
+
                            "symbol,last,last price,close\nAAA,1.5,1.5,1.4\n"}) {
     EXPECT_EQ(rules_for(text), "") << text;
     EXPECT_THAT(notes, HasSubstr("another column may be meant"));
@@ -383,17 +388,20 @@ TEST_F(Draft, SeesWhatASpreadsheetOrAStrayQuoteHasDone) {
 }
 
 TEST_F(Draft, ProposesValuationRulesFromNames) {
+  terms = {{"Multiplier"}, "as-given", {"0"}};
   EXPECT_EQ(
       rules_for("Name,Ticker,Strike,Close,Last Sale,Ccy,Multiplier,Lot Size\nAlpha,AAA,5,1,2,USD,100,10\n"),
-      R"({"price":["Last Sale","Close"],"no_value":["0"],"currency":"Ccy","multiplier":"Multiplier","name":"Name"})");
+      R"({"price":["Last Sale","Close"],"no_value":["0"],"multiplier":"Multiplier","currency":"Ccy","name":"Name"})");
   EXPECT_EQ(schema.fields[kKeyField].name, "Ticker");
   EXPECT_THAT(notes, HasSubstr("The multiplier 'Multiplier' runs from 100 to 100"));
+  terms = {};
   EXPECT_THAT(rules_for("symbol,bid,ask\nAAA,1,2\n"), HasSubstr(R"("price":["bid"])"));
   EXPECT_THAT(notes, HasSubstr("names no currency"));
   EXPECT_EQ(rules_for("symbol,strike,weight\nAAA,1,2\n"), "");
 }
 
 TEST_F(Draft, TakesNoMarkForAPriceOrAMultiplier) {
+  terms.no_price = {"0"};
   for (const std::string mark :
        {"-1", "-1.00", "-9999", "999999.99", "2147483647", "-2147483648", "214748.3647", "4294967295"}) {
     EXPECT_THAT(rules_for("symbol,last\nAAA," + mark + "\nBBB,20.5\n"),
@@ -404,9 +412,8 @@ TEST_F(Draft, TakesNoMarkForAPriceOrAMultiplier) {
   }
   for (const std::string price : {"-10", "-0.10", "-37.63", "99.99", "9999"})
     EXPECT_THAT(rules_for("symbol,last\nAAA," + price + "\n"), HasSubstr(R"("no_value":["0"])")) << price;
-  rules_for("symbol,last\nAAA,-5\n");
-  EXPECT_THAT(notes, HasSubstr("If a negative one stands for no value"));
-  EXPECT_EQ(rules_for("symbol,close,multiplier\nAAA,5,50 USD\n"), "");
+  terms.multiplier = {"multiplier"};
+  EXPECT_THAT(drafted("symbol,close,multiplier\nAAA,5,50 USD\n"), HasSubstr("neither a field of numbers"));
 }
 
 TEST_F(Draft, OverlooksNoColumnOfSeveralCurrencies) {
@@ -460,6 +467,7 @@ TEST_F(Draft, TakesNoOtherFigureForAPrice) {
 }
 
 TEST_F(Draft, TakesTheColumnsOfItsRulesForSteady) {
+  terms.multiplier = {"Point Value"};
   std::string text = "symbol,Bezeichnung,CRNCY,Point Value,last\n";
   for (int row = 0; row < 20; ++row) text += fmt::format("K{0},Firma {0},EUR,10,{1}.5\n", row, 50 + row);
   drafted(text);
@@ -491,51 +499,58 @@ TEST_F(Draft, ProposesOnlyACurrencyThatItCanName) {
 }
 
 TEST_F(Draft, TakesMinusOneForAPriceWhereOthersAreNegative) {
+  terms.no_price = {"0"};
   EXPECT_THAT(rules_for("symbol,last,close\nAAA,0.25,-0.40\nBBB,70,71\n"),
               HasSubstr(R"("no_value":["0"],"true_prices":["-1"])"));
 }
 
 TEST_F(Draft, LeavesMinusOneOpenWhereTheFileDoes) {
+  terms.no_price = {"0"};
   for (const std::string rows : {"A,0.25\n", "A,-0.25\nB,-1.00\n"})
     EXPECT_EQ(rules_for("symbol,last\n" + rows), R"({"price":["last"],"no_value":["0"]})");
 }
 
-TEST_F(Draft, TakesNoPenceForPounds) {
-  const std::string header = "symbol,last,currency\n";
-  for (const char* rows : {"VOD,70.5,GBP\n", "VOD.L,70.5,GBP\nIBM,200,USD\n", "VOD,70.5,GBP\nIBM,200,USD\n",
-                           "A,7.5,GBP\nB,3,GBP\nAZN,11800,GBP\n"})
-    EXPECT_EQ(rules_for(header + rows), "") << rows;
-  EXPECT_THAT(notes, HasSubstr("may be pence"));
-  EXPECT_EQ(rules_for("symbol,Price (GBP)\nVOD.L,70.5\n"), "");
-  EXPECT_EQ(rules_for("symbol,Price (GBP)\n,GBp\nAAA,1050\nBBB,5\n"), "");
-  for (const char* rows : {"VOD.L,0.7,GBP\nBP.L,4.5,GBP\nAZN.L,120,GBP\n", "VOD.L,70.5,GBX\nVUSA.L,90,GBP\n"})
-    EXPECT_NE(rules_for(header + rows), "") << rows;
-}
-
-TEST_F(Draft, NorThoseOfPennyShares) {
-  const std::string rules = rules_for("symbol,last,currency\nAAA,7.5,GBP\n");
-  expect_failure("as pounds", [&] { EXPECT_EQ(rules, "") << "they are valued as pounds"; });
-}
-
-TEST_F(Draft, ProposesRulesForGilts) {
-  const std::string rules = rules_for("symbol,last,currency\nTR28,104.5,GBP\nTG35,68.2,GBP\n");
-  expect_failure("no rules", [&] { EXPECT_NE(rules, "") << "it has no rules"; });
-}
-
-TEST_F(Draft, AsksAboutAPriceThatLiesApartAndRepeatsOrIsAllNines) {
-  const std::string start = "symbol,last\nA,70.5\nB,20\n";
-  for (const char* rows : {"C,-2\nD,-2\n", "C,-99\n", "C,-99\nD,-98\n", "C,-2\n", "C,88888\n",
-                           "C,99998\nD,99997\nE,99997\n", "C,1000000\n", "C,9999\n", "C,12345\nD,12345\n"}) {
-    EXPECT_EQ(rules_for(start + rows), "") << rows;
-    EXPECT_THAT(notes, HasSubstr("may stand for no value"));
+TEST_F(Draft, LeavesOpenWhatNoFileShows) {
+  for (const char* rows : {"PENNY,7.5,GBP\n", "GILT,104.5,GBP\n", "VOD,70.5,GBP\nAZN,11800,GBP\n",
+                           "A,70.5,USD\nMARK,12345,USD\n"}) {
+    drafted(std::string("symbol,last,currency\n") + rows);
+    EXPECT_THAT(open_questions(schema.valuation),
+                AllOf(HasSubstr("--multiplier"), HasSubstr("--currency"), HasSubstr("--no-price")))
+        << rows;
   }
-  for (const char* rows : {"C,70.5\n", "BRK.A,712345.5\nBRK/A,712345.5\n", "C,-2\nD,-2\nE,-0.5\n"})
-    EXPECT_NE(rules_for(start + rows), "") << rows;
+  terms = {.currency = "as-given", .no_price = {"none"}};
+  EXPECT_THAT(rules_for("symbol,last,multiplier\nA,1.5,100\n"), Not(HasSubstr("multiplier")));
+  EXPECT_THAT(open_questions(schema.valuation),
+              AllOf(HasSubstr("--multiplier"), Not(HasSubstr("--currency"))));
 }
 
-TEST_F(Draft, AsksAboutAMarkThatLooksLikeAPrice) {
-  const std::string rules = rules_for("symbol,last\nA,70.5\nB,20\nC,12345\n");
-  expect_failure("as a price", [&] { EXPECT_EQ(rules, "") << "it is valued as a price"; });
+TEST_F(Draft, TakesTheOperatorsWordOnPenceMarksAndGilts) {
+  terms = {{"1"}, "GBX", {"0", "12345"}};
+  drafted("symbol,last,currency\nPENNY,7.5,GBP\nMARK,12345,GBP\n");
+  EXPECT_EQ(
+      schema.valuation,
+      R"({"price":["last"],"no_value":["0","12345"],"default_multiplier":"1","default_currency":"GBX"})");
+  terms = {{"0.01"}, "as-given", {"none"}};
+  drafted("symbol,last,currency\nTR28,104.5,GBP\nTG35,68.2,GBP\n");
+  EXPECT_EQ(schema.valuation,
+            R"({"price":["last"],"no_value":[],"default_multiplier":"0.01","currency":"currency"})");
+  terms = {{"lot", "1"}, "Listed in", {"0"}};
+  EXPECT_THAT(rules_for("Ticker,Price,lot,Listed in\nAAA,70.5,5,USD\nBBB,55.2,,JPY\n"),
+              HasSubstr(R"("multiplier":"lot","default_multiplier":"1","currency":"Listed in")"));
+}
+
+TEST_F(Draft, RefusesAnAnswerThatDoesNotFitTheFile) {
+  for (const auto& [given, message] : std::vector<std::pair<PriceTerms, std::string>>{
+           {{.multiplier = {"1"}}, "it has the column 'Point Value'"},
+           {{.multiplier = {"0"}}, "above zero"},
+           {{.multiplier = {"-1"}}, "above zero"},
+           {{.multiplier = {"lots"}}, "neither a field"},
+           {{.currency = "ccy"}, "neither a column of text"},
+           {{.currency = "last"}, "neither a column of text"},
+           {{.no_price = {"none", "0"}}, "no plain number"}}) {
+    terms = given;
+    EXPECT_THAT(drafted("symbol,last,Point Value\nA,1.5,50\n"), HasSubstr(message));
+  }
 }
 
 TEST_F(Draft, DeclaresTheDecimalsThatManyNumbersUse) {
@@ -632,9 +647,8 @@ TEST_F(Draft, ReadsAnExportAsItWasWritten) {
   EXPECT_EQ(created("key,last,present\nA,2.5,1\n"), "A 2.5");
 }
 
-// A limit: the file shows nothing that could tell this from a dear share.
-TEST_F(Draft, TakesAnUnusualMarkThatComesOnceAsWritten) {
-  EXPECT_EQ(rules_for("symbol,last\nVOD,70.5\nAAA,12345\n"), R"({"price":["last"],"no_value":["0"]})");
+TEST_F(Draft, PrintsTheRangeThatShowsAnUnusualMark) {
+  drafted("symbol,last\nVOD,70.5\nAAA,12345\n");
   EXPECT_THAT(notes, HasSubstr("runs from 70.5 to 12345.0"));
 }
 
