@@ -156,7 +156,8 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [fault-runs](fault-runs.md) | Make faults on real processes. They found breaches of P1 and P5. | |
 | [planted-bugs](planted-bugs.md) | Plant one bug for each defence. Before that, 7 of 16 bugs passed the unit tests and the simulation. | |
 | [test-suite](test-suite.md) | Overlap the test stages and give the fuzzers their own build. A sanitized test takes half the time. Run whole, 12 planted bugs had come to survive. | Its schedule, by ci-stages |
-| [ci-stages](ci-stages.md) | Check and sanitize each folder as one unit, and keep cores for the tests of real time. clang-tidy takes under a third of the time. | |
+| [ci-stages](ci-stages.md) | Check and sanitize each folder as one unit, and keep cores for the tests of real time. clang-tidy takes under a third of the time. | Its schedule, by ci-phases |
+| [ci-phases](ci-phases.md) | Give all computing one limit of jobs, and run real servers only after it. Choose checks by the diff, and join the sources of a first build. | |
 | [audit-0.3.0](audit-0.3.0.md) | Audit 0.3.0 from outside, and list the checks that it had eased. | Its list, by weakened-checks |
 | [weakened-checks](weakened-checks.md) | Put back each check that had been eased, or say why not. Several then showed faults of the product. | |
 | [cost-of-fixes-0.4.0](cost-of-fixes-0.4.0.md) | Time the fixes beside 0.3.0. The median acknowledgement is about 5% later. | |

@@ -20,7 +20,7 @@ The figures are single runs on three cores of a busy machine. They include no wh
 | Ending the servers of a killed run | A signal on the parent's death, or a process namespace | The namespace. That signal comes when the parent's thread ends, so a server that a test's thread started would die early. Outside `tools/stages`, a killed pytest still leaves its servers. |
 | The probe of stalls | A thread, or a process | A process, since a thread would measure the interpreter's lock. It only reports, and holds no test back. |
 | Retries | Once, or never | Never. About ten failures that looked like chance were faults of the product. |
-| Which bugs to plant | By the commit's hash, all, or by the change | By the change, and the nearest to a changed line first. |
+| Which bugs to plant | By the commit's hash, all, or by the change | By the change, and the nearest to a changed line first. Midway to 0.7.0 that was 168 bugs, in 1,611 processor seconds. One survived, because a new defence acted first in its test. |
 
 A first version made the folder in memory a fixture of the whole file, and so tied every file to one worker.
 
@@ -52,3 +52,4 @@ packages that the tests try come from the joined build, since that is what a fre
 | `CloggedLinks.AreFullOnTheMembersPort` | It saw the clog and then asked again. | The first sight counts. |
 | `test_a_restore_refuses_writes_until_every_seat_has_had_its_turn` | The refusal took 85 of the 120 s that the rig waits. | `RestoredSeats` holds the same 20,000 seats to 120 s in simulated time, where they take 71. The real server has 6,000. |
 | Those of failing destinations and of witnesses | They forbid a takeover, and ran in the crowd. | They are marked `real_time`. |
+| `test_a_recovery_does_not_pass_over_a_damaged_disk_that_holds_more` | Starved, it reached the first checkpoint, and `recover` rightly gave another reason. | The same mark |

@@ -277,6 +277,7 @@ def flip_a_bit(server, files, after):
         file.write(bytes([head[place] ^ 1]))
 
 
+@pytest.mark.real_time  # The servers must be killed before their first checkpoint.
 @pytest.mark.parametrize("damaged, after", [("**/*.wal", b"state/"), ("promise", b"")])
 def test_a_recovery_does_not_pass_over_a_damaged_disk_that_holds_more(make_feed, damaged, after):
     feed = make_feed(servers=3)

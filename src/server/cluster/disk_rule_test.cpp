@@ -299,6 +299,11 @@ TEST(DiskRule, OneOfTwoVotersThatHasRunWithoutABreakNeedsNoOtherLog) {
   EXPECT_EQ(beside_two_losses(unbroken(among(0b110))), kWait);
   EXPECT_EQ(beside_two_losses(unbroken(among(0b011, 0b001))), kWait);
   EXPECT_EQ(beside_two_losses(unbroken(among(0b011), 2)), kWait) << "the others may have begun that one";
+
+  MemberStatus long_empty = emptied();
+  long_empty.promise.generation = 1;
+  EXPECT_EQ(at_once({unbroken(among(0b001)), long_empty, emptied()}).action, kSeed);
+  EXPECT_EQ(at_once({among(0b001), long_empty, emptied()}).action, kWait) << "it has restarted";
 }
 
 TEST(DiskRule, ASurvivorIsSureOfEveryUpdateOnlyIfTheOtherSiteWasNoQuorum) {
