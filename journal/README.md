@@ -11,6 +11,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | Entry | Decision |
 |---|---|
 | [servers-in-the-log](servers-in-the-log.md) | Change the list of servers by one name at a time, in one commit, once a majority have stored the last. |
+| [supervisor-core](supervisor-core.md) | Keep the state and decisions of a supervisor in a core, and run that against modelled disks and a modelled etcd. |
 | [sites-under-load](sites-under-load.md) | Have the kernel drop a member's dead links, start a learner again after its snapshot, and stop probing a quorum that has stopped. |
 | [entitlements](entitlements.md) | Encipher finished packets, under keys that need both a weekly secret and one that leaves out recent cut-offs. |
 | [channels](channels.md) | Make each channel a small feed that shares the log, the versions and the link, and split a running feed with no cursor in the log. |
