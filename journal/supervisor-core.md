@@ -32,6 +32,8 @@ so the shares say nothing of a real feed.
 | 5 | 30,000 | 5,746 | 5,304 | 0 |
 
 Every stop had two spoiled disks, but for [the last voter of three](bugs/old-copies-lose-writes-unnoticed.md) beside one. Every loss was of three servers, with a copy beside an empty disk and no disk that held the write.
+With aimed faults, one of 10,000 stories of three servers ended in "two histories", and rightly: a copy beside an empty disk had hidden a generation that acknowledged nothing, and a copy from that one was later put back.
+The judge now allows that stop after such a seed alone.
 A story of three servers takes about 2 ms, and one of five about 4 ms.
 
 ## Whether it can fail

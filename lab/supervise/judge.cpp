@@ -9,6 +9,7 @@ std::optional<Stop> stop_named_by(const Machine& machine) {
   };
   if (says("no server has a log")) return Stop::kNoLog;
   if (says("have lost their logs")) return Stop::kLostLogs;
+  if (says("two histories")) return Stop::kTwoHistories;
   return says("is an old copy") ? std::optional(Stop::kUnprovenDisk) : std::nullopt;
 }
 
@@ -52,6 +53,7 @@ void Judge::see_seed(const std::shared_ptr<const Seed>& seed, const cluster::Mem
     if (!lost_unknowably_) fault = fmt::format("lacks the acknowledged version {}", last_.version);
   } else if (is_past_one_copy) {
     // The disks may hide a whole generation that acknowledged nothing.
+    may_have_forked_ = true;
     shown_ = last_;
     opened_.erase(opened_.lower_bound(seed->generation), opened_.end());
   } else if (!seed->contents.holds(shown_)) {
@@ -88,6 +90,7 @@ std::optional<Stop> Judge::stop() const {
 bool Judge::allows(Stop stop) const {
   const std::size_t harmed = world_.size() - count(Machine::Harm::kNone);
   if (stop == Stop::kNoLog) return harmed == world_.size();
+  if (stop == Stop::kTwoHistories) return may_have_forked_;
   if (harmed > 1) return true;
   if (stop == Stop::kLostLogs || harmed == 0 || world_.size() != config::kFewestServers) return false;
   // One lost log stops three servers only if the best log has at most one voter besides.

@@ -7,9 +7,10 @@ namespace kestrel::lab::supervise {
 
 /// A status that asks for an operator.
 enum class Stop : std::uint8_t {
-  kNoLog,        ///< "no server has a log"
-  kLostLogs,     ///< "have lost their logs"
-  kUnprovenDisk  ///< "if the disk of a is an old copy"
+  kNoLog,         ///< "no server has a log"
+  kLostLogs,      ///< "have lost their logs"
+  kTwoHistories,  ///< "two histories"
+  kUnprovenDisk   ///< "if the disk of a is an old copy"
 };
 
 class Judge {
@@ -50,6 +51,7 @@ class Judge {
   std::map<cluster::Generation, std::shared_ptr<const Seed>> opened_;
   std::string violation_;
   bool lost_unknowably_ = false;
+  bool may_have_forked_ = false;  ///< A seed has gone on beside a copy and an empty disk.
 };
 
 }  // namespace kestrel::lab::supervise
