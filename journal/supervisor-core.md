@@ -23,7 +23,7 @@ trial write, and have different back-offs, so one choice would have changed thei
 The permit then began the log again, without the acknowledged writes. The rule for two empty disks beside a possible copy had left permits out. It showed in 2 of 10,000 stories of five servers, and
 in none of 30,000 once the servers asked for `kestrel replace` there too. A restore's permit goes by the same rule.
 
-**Stops.** Once all faults were mended, no story hung without asking for an operator. These are from before faults were also aimed at the servers whose members run. Up to a majority of the disks were spoiled at once,
+**Stops.** These runs are from before faults were also aimed at the servers whose members run, and in them no story hung without asking for an operator. Up to a majority of the disks were spoiled at once,
 so the shares say nothing of a real feed.
 
 | Servers | Stories | Needed a recovery | Asked whether a disk is old | Lost writes as in a power cut |
@@ -34,6 +34,11 @@ so the shares say nothing of a real feed.
 Every stop had two spoiled disks, but for [the last voter of three](bugs/old-copies-lose-writes-unnoticed.md) beside one. Every loss was of three servers, with a copy beside an empty disk and no disk that held the write.
 With aimed faults, one of 10,000 stories of three servers ended in "two histories", and rightly: a copy beside an empty disk had hidden a generation that acknowledged nothing, and a copy from that one was later put back.
 The judge now allows that stop after such a seed alone.
+
+**Open: a slow return.** Seed 19,746 of three servers fails the demand for progress, alone among 20,000, and all 20,000 of five pass. A server is joining as the generation ends, and is cut off while
+its sponsor seeds the next. The other two go on, but it is still joining 30 s after the mending. `MemberStarter::await` asks only whether the sponsor writes, so by its code it gives up after 90 s without progress.
+It should give up once the sponsor's lineage has changed. That was neither built nor tried on real servers.
+
 A story of three servers takes about 2 ms, and one of five about 4 ms.
 
 ## Whether it can fail
