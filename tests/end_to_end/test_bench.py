@@ -109,6 +109,7 @@ def test_every_answer_is_right_through_weather_and_a_failover(run):
 def test_the_result_has_every_figure(run):
     result = run[2]
     waits = {"all", "watched", "new_prices", "new_records", "power_on_prices", "power_on_records", "pinned"}
+    waits |= {"new_valuation", "power_on_valuation"}
     assert set(result["wait_s"]) == waits
     for spread in [*result["wait_s"].values(), result["age_ms"], result["ack_ms"], result["failover_s"]]:
         assert list(spread) == ["count", "p50", "p99", "max"]
@@ -122,6 +123,16 @@ def test_the_result_has_every_figure(run):
     assert 0 < result["lab"]["publishers_cores"] < result["lab"]["cores"]
     assert {"watched_fresh_share", "recovery_s", "answers_from_old_versions"} <= set(result)
     assert result["terminals"]["count"] == 5 and result["air"]["announced_cycle_s"] > 0
+
+
+def test_valuations_are_timed_and_right(workload, tmp_path):
+    valued = shutil.copytree(workload, tmp_path / "valued")
+    rules = {"price": ["px"], "name": "note", "default_currency": "USD", "default_multiplier": 1}
+    (valued / "valuation.json").write_text(json.dumps(rules))
+    options = ["--terminals", 3, "--seconds", 4, "--late-share", 0.3]
+    code, result = lab("bench", valued, *options, "--json")
+    assert (code, result["violation_examples"]) == (0, [])
+    assert result["valuations"]["checked"] >= 5 and result["wait_s"]["power_on_valuation"]["count"] > 0
 
 
 def test_the_same_recording_fails_against_updates_that_were_never_published(run, workload, tmp_path):
