@@ -12,6 +12,7 @@ from harness import DEADLINE_S, SCHEMA, kestrel
 from kestrel import Terminal
 from rig import programs
 from terminal_daemon import Daemon, next_update
+from test_current_valuations import with_slow_names
 
 EXPORT = """\
 "Positions for account Joint ...123 as of 04:15 PM ET"
@@ -152,6 +153,14 @@ def test_a_files_names_are_held_against_the_feeds_even_if_those_are_not_shown(ma
         done = value("Symbol,Name,Quantity\nACME,Acme,10\nTSCO,Tesco PLC,10\n", *options)
         assert done.returncode == 4 and "the feed calls it 'Tractor Supply'" in done.stdout
         assert ("Acme Corp" in done.stdout) == (not options)
+
+
+def test_a_cold_terminal_collects_the_name_of_a_symbol_that_an_alias_replaces(make_feed, tmp_path):
+    feed, _ = with_slow_names(make_feed)
+    text = "Symbol,Name,Quantity\nK07000,Mine,10\n"
+    done = valuer(feed, tmp_path)(text, "--set", "alias K07000=K14000", "--json")
+    valuation = json.loads(done.stdout)
+    assert valuation["positions"][0]["key"] == "K14000" and not valuation["review"]["waiting"]
 
 
 def test_a_share_that_falls_by_half_while_it_is_watched_stays_in_the_total(make_feed, tmp_path):

@@ -15,7 +15,7 @@ const Quote& Market::wish(const std::string& key) { return find(key, wished_); }
 std::string_view Market::name(const std::string& key) {
   const Quote& quote = need(key);
   if (quote.name) return *quote.name;
-  awaits_names_ = awaits_names_ || (has_names_ && (quote.listed || !knows(key)));
+  if (has_names_ && (quote.listed || !knows(key))) unnamed_.insert(key);
   return {};
 }
 
@@ -34,13 +34,13 @@ bool Market::learn(const std::string& key, Quote quote) {
   }
   if (known.name || !quote.name) return false;
   known.name = std::move(quote.name);
-  return awaits_names_;
+  return awaits_names();
 }
 
 void Market::forget_questions() {
   wanted_.clear();
   wished_.clear();
-  awaits_names_ = false;
+  unnamed_.clear();
 }
 
 }  // namespace kestrel::valuation

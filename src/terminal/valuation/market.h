@@ -42,16 +42,18 @@ class Market {
   void forget_questions();
   [[nodiscard]] const std::set<std::string>& wanted() const { return wanted_; }
   [[nodiscard]] const std::set<std::string>& wished() const { return wished_; }
-  [[nodiscard]] bool awaits_names() const { return awaits_names_; }
+  /// The keys whose names are awaited.
+  [[nodiscard]] const std::set<std::string>& unnamed() const { return unnamed_; }
+  [[nodiscard]] bool awaits_names() const { return !unnamed_.empty(); }
 
  private:
   const Quote& find(const std::string& key, std::set<std::string>& misses);
 
   bool has_names_;
-  bool awaits_names_ = false;
   std::unordered_map<std::string, Quote> quotes_;
   std::set<std::string> wanted_;
   std::set<std::string> wished_;
+  std::set<std::string> unnamed_;
 };
 
 }  // namespace kestrel::valuation
