@@ -49,8 +49,21 @@ Those are counted in versions that the monitors heard, so an outage of all desti
 | Replay the outage | Terminals give a hole up within half a second unless a replay was promised, and sound sites would wait behind it. |
 | Wait for repair where it reaches, and otherwise give the reports up | Chosen. Giving up is already in the log, with its refusal and its sweep of the pages. |
 
+## A replay that was promised too late
+
+A terminal waits 0.5 s at a hole that repair cannot fill. The beacon promised a replay only once a report had gone unheard for 1.1 s and the backlog, so a terminal could give a report up
+that was then replayed and acknowledged. In simulated time, with a cache of 640 KB at 4 Mbit/s, 5 of 8 cuts of 0.1 to 0.7 s showed that (`LateReplay.*`). None does now.
+
+| Option | Outcome |
+|---|---|
+| Have terminals wait longer | It does nothing for those in the field, and slows every recovery from a terminal's own fade. Not built. |
+| Promise after a shorter time | Distant monitors would keep the promise up for good. Not built. |
+| Promise, with a beacon at once, when a monitor has heard a later block than the one that it lacks | Chosen. It takes the monitors' delay, a heartbeat and an entry. The simulated cuts pass without it too, so it is there for a replay that is decided seconds late, as behind large reports. |
+| Promise when the sender has been held up for 0.3 s, or starts its disks again for a replay | Chosen too. Its queue then drops reports, and its monitors may be as starved as it is. In ten simulated stops no terminal gave up without this, so its gain is reasoned and not measured. |
+
 ## What it leaves
 
 - A start of all the servers begins the rows afresh. To the terminals behind a relay that was down before it, that outage is a fade.
 - A filter that drops only the keys is known after eight of their packets. A key that comes into use before that can reach the monitors through another destination.
+- The promise of a replay races with the terminals' half second. Monitors that are deaf, or over about 0.25 s away, can still make it late.
 - Handovers and health still read `Reach`, and not the rows.

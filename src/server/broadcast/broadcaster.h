@@ -107,9 +107,10 @@ class Broadcaster {
   /// Starts sending, with the reports after `heard`, as far back as limits.h says that they are kept.
   void take_over(Epoch epoch, Version heard, Instant now);
   void stand_down();
-  /// Says up to where monitors have heard every report. If that falls far behind, a replay is to come, and
-  /// the beacon tells terminals to wait for it rather than give up their caches.
-  void heard(Version version);
+  /// Says up to where monitors have heard every report, and the `newest` of which they have heard a part. If
+  /// they have a hole or fall far behind, a replay is to come, and the beacon tells terminals to wait for it
+  /// rather than give up their caches.
+  void heard(Version version, Version newest = 0);
   /// What the reports up to `given_up` changed reaches terminals only with its pages. Says whether this
   /// server has sent every item since it was first asked about that version, while the air was heard.
   bool has_reaired(Version given_up, Instant now);

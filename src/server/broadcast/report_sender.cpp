@@ -24,6 +24,8 @@ constexpr Duration kLongestChainedInterval = std::chrono::milliseconds(100);
 constexpr std::size_t kPacketsOfAnEfficientBlock = 32;
 /// Fewer are made before another thread would have woken.
 constexpr std::size_t kSumsInTask = 24;
+/// Over a second's. A report that goes unheard for longer is known to need a replay by that alone.
+constexpr std::size_t kMostBlockEnds = 1024;
 
 // Shares of the interval between versions. The data leaves at once, for the sake of freshness. Spare seals
 // are spread, so that one burst takes few of them, but end before the next report, which would show a gap.
@@ -78,6 +80,11 @@ std::size_t ReportSender::unsealed_versions() const {
 
 std::size_t ReportSender::backlog_bytes() const {
   return unsent_bytes() + unsealed_versions() * kSections.size() * kFrameHeadingBytes;
+}
+
+bool ReportSender::has_left_hole(Version heard, Version newest) const {
+  const auto block = block_ends_.upper_bound(heard);
+  return newest > (block != block_ends_.end() ? block->second : heard + 1);
 }
 
 bool ReportSender::nears_silence(Instant now) const {
@@ -231,6 +238,8 @@ void ReportSender::seal_block(Instant now, const ReportPace& pace, const BeaconW
   const bool with_certificate = beacon(draft.payload, sent_);
   before_block_ = next_.version - 1;
   write_reports(pace, draft);
+  block_ends_.try_emplace(next_.version - 1, next_.version - (sealed_of_next_ > 0 ? 0 : 1));
+  if (block_ends_.size() > kMostBlockEnds) block_ends_.erase(block_ends_.begin());
   write_repair(now, pace, draft);
   const bool chained = now - std::exchange(sealed_, now) < kLongestChainedInterval;
   const std::size_t at_stake = pace.repair[kFirstSection].is_lean ? 0 : air_of(draft.rows);

@@ -40,6 +40,9 @@ class ReportSender {
 
   /// The last version of which nothing is still to be sent.
   [[nodiscard]] Version sent() const { return queued_.empty() ? next_.version - 1 : before_block_; }
+  /// Whether monitors that have every report up to `heard`, and a part of `newest`, have lost the next one.
+  /// Otherwise the rest of its block may be on its way.
+  [[nodiscard]] bool has_left_hole(Version heard, Version newest) const;
   /// What is still to be sent, with the frames that will carry it.
   [[nodiscard]] std::size_t backlog_bytes() const;
   /// Its last news is so old that terminals might call it silent if a page went before the next block.
@@ -92,6 +95,8 @@ class ReportSender {
   BySection<wire::StreamOffset> block_starts_{};  ///< Where the last block's reports began.
   BySection<wire::StreamOffset> term_starts_{};   ///< Likewise, the first block's.
   BySection<std::size_t> last_row_counts_{};
+  /// For the last version that each recent block completes, the last of which it has a part.
+  std::map<Version, Version> block_ends_;
   std::multimap<Instant, Packet> queued_;
   std::size_t queued_bytes_ = 0;
   bool has_begun_ = false;

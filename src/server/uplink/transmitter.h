@@ -63,9 +63,9 @@ class Transmitter {
     ByChannel<Bytes> bookmarks;
     broadcast::LinkRoom reports;
   };
-  /// For the thread that commits. It passes on what has been `heard`, and does not wait for packets to be
-  /// made.
-  Room room_for_entry(const ByChannel<Version>& heard);
+  /// For the thread that commits. It passes on what has been heard, as Broadcaster::heard takes it, and does
+  /// not wait for packets to be made.
+  Room room_for_entry(const ByChannel<Version>& heard, const ByChannel<Version>& newest = {});
   /// As the Multiplex's. A sender stops at once and its successor starts without a burst, so that the two
   /// together keep to the rate.
   /// A channel for which `heard` has no version goes on undisturbed.
@@ -143,6 +143,7 @@ class Transmitter {
   struct Tray {
     std::vector<std::pair<Instant, std::vector<broadcast::Report>>> versions;
     std::optional<ByChannel<Version>> heard;
+    ByChannel<Version> newest_heard{};
     broadcast::LinkRoom room;  ///< Before those versions.
     ByChannel<broadcast::Progress> progress;
   };

@@ -139,6 +139,49 @@ TEST(Terminal, KeepsItsCacheThroughAnOutageThatTheMonitorsSharedToo) {
   EXPECT_EQ(rig.terminal->status(rig.now).gaps_abandoned, 0U);
 }
 
+class PromiseOfAReplay : public testing::Test {
+ protected:
+  PromiseOfAReplay() {
+    rig.loss = 0;
+    rig.settings.observer = [this](const wire::Block& block) {
+      for (Reader payload(block.payload); !payload.done();) {
+        const std::optional<wire::Frame> frame = wire::read_frame(payload);
+        if (const auto* beacon = frame ? std::get_if<wire::BeaconFrame>(&*frame) : nullptr)
+          promised = beacon->replay_pending;
+      }
+    };
+    rig.power_on();
+    rig.run(5s);
+    heard = rig.store.version();
+    rig.broadcaster.heard(heard, heard + 1);
+    rig.run(400ms);
+    EXPECT_FALSE(promised);
+  }
+
+  void TearDown() override {
+    rig.broadcaster.heard(rig.store.version());
+    rig.run(500ms);
+    EXPECT_FALSE(promised) << "the monitors have everything";
+  }
+
+  Rig rig{loaded_store(kRecords)};
+  Version heard = 0;
+  bool promised = false;
+};
+
+TEST_F(PromiseOfAReplay, ComesAtOnceWhenTheMonitorsHaveAHole) {
+  rig.broadcaster.heard(heard, rig.store.version());
+  rig.run(150ms);
+  EXPECT_TRUE(promised);
+}
+
+// Its send queue has then dropped reports, and its monitors may be too starved to say so.
+TEST_F(PromiseOfAReplay, ComesAtOnceFromASenderThatWasHeldUp) {
+  rig.now += 350ms;
+  rig.run(150ms);
+  EXPECT_TRUE(promised);
+}
+
 TEST(Terminal, RevalidatesWhatALongOutageLeftUnchanged) {
   Rig rig(noisy_store(kRecords, 100), 4'000'000, 1'000'000);
   tick_prices(rig, 3);
