@@ -64,6 +64,7 @@ that was then replayed and acknowledged. In simulated time, with a cache of 640 
 ## What it leaves
 
 - A start of all the servers begins the rows afresh. To the terminals behind a relay that was down before it, that outage is a fade.
+- A filter that picks out the rows of reports and their sums, by their flow, passes seals and pages, which end the doubt. A model tester found writes up to 47 s late. The relay would have to count the sums too.
 - A filter that drops only the keys is known after eight of their packets. A key that comes into use before that can reach the monitors through another destination.
 - The promise of a replay races with the terminals' half second. Monitors that are deaf, or over about 0.25 s away, can still make it late.
 - Handovers and health still read `Reach`, and not the rows.

@@ -5,6 +5,8 @@
 #include <functional>
 #include <random>
 
+#include "expected_failure.h"
+
 namespace kestrel::uplink {
 namespace {
 
@@ -202,6 +204,17 @@ TEST_F(FilteredRelay, NorOnAQuietLinkWhoseSmallPacketsPass) {
   EXPECT_EQ(shown[0], shown_before);
   carry(300, large);
   EXPECT_EQ(air.vouched_until(0), now) << "packets have been made smaller";
+}
+
+TEST_F(FilteredRelay, NorWhenItDropsOnlyTheRowsOfReportsAndTheirSums) {
+  const Filter rows_and_sums = [](const auto& sent) { return sent.is_vital && sent.size > 1400; };
+  const Instant sound = now;
+  carry(1, rows_and_sums);
+  rows = 0;
+  carry(100, rows_and_sums);
+  expect_failure("no repair has come", [&] {
+    EXPECT_LE(air.vouched_until(0), std::max(sound, air.lost_until(0))) << "no repair has come";
+  });
 }
 
 TEST_F(FilteredRelay, VouchesForEachChannelAndTheKeysSeparately) {
