@@ -18,7 +18,7 @@ Only the chosen one was built. The others were rejected by reasoning.
 | **Log the fields that each publisher writes outside loads** | Chosen. A command already carries a mask of its fields, so a known one costs one test, and the log grows only at a field's first write. |
 
 That alone failed a model tester within minutes: one `HSET` by hand froze that price for every other key, and the next day's roll left a
-complete total at yesterday's. So the log also keeps the keys, up to 131,072 of them. That costs a lookup for each write, but only
+complete total at yesterday's. So the log also keeps the keys with their written fields, up to 131,072 of them. That costs a lookup for each write, but only
 on a feed so small, or in a large one's first seconds. The same tester found a price's time and a halt that were still undone.
 
 Beyond that bound, the publisher's prefixes say for which keys a field is held. A stream that dies still holds its fields, and its silence makes totals partial.
@@ -39,4 +39,5 @@ dates its mark or its last write to the same day.
 - Past the bound, a stream holds a field for all keys within its prefixes, also those that it never writes. The plan counts the values that stay.
 - In a feed without publishers, one `HSET` by hand counts as a stream for that key.
 - Before an upgraded stream's first write, only prices and the fields that its rights name are protected.
+- The loader decides when it compares, so a value whose first tick comes during the load is replaced. The cure is for the sequencer to decide at the commit.
 - A rebuild starts the record afresh.

@@ -20,12 +20,12 @@ void write_numbers(Writer& out, const std::vector<Number>& numbers) {
   out.raw({reinterpret_cast<const std::uint8_t*>(numbers.data()), numbers.size() * sizeof(Number)});
 }
 
-}  // namespace
-
 void write_hashes(Writer& out, const std::vector<std::uint64_t>& hashes) {
   out.varint(hashes.size());
   write_numbers(out, hashes);
 }
+
+}  // namespace
 
 std::vector<std::uint64_t> read_hashes(Reader& in) {
   std::vector<std::uint64_t> hashes(in.bounded(in.remaining() / sizeof(std::uint64_t)));

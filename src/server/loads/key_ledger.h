@@ -71,7 +71,6 @@ class KeyLedger {
 };
 
 void write_ledger_changes(Writer& out, const std::vector<LedgerChange>& changes);
-void write_hashes(Writer& out, const std::vector<std::uint64_t>& hashes);
 /// These throw FormatError.
 std::vector<std::uint64_t> read_hashes(Reader& in);  ///< A count, and that many.
 /// Without `has_sets`, each change has one series, which may be none.

@@ -128,7 +128,7 @@ void write_load_changes(Writer& out, const LoadChanges& changes) {
              (changes_ledger ? kHasSetsAndSources : 0) | (changes.streamed.empty() ? 0 : kHasStreamed) |
              (changes.streamed_keys.empty() ? 0 : kHasStreamedKeys));
   if (!changes.streamed.empty()) write_written_fields(out, changes.streamed);
-  if (!changes.streamed_keys.empty()) write_hashes(out, changes.streamed_keys);
+  if (!changes.streamed_keys.empty()) write_key_writes(out, changes.streamed_keys);
   if (changes.unfinished) write_loads(out, *changes.unfinished);
   if (!changes.turns.empty()) write_turns(out, changes.turns);
   write_ledger_changes(out, changes.ledger.keys);
@@ -141,7 +141,7 @@ LoadChanges read_load_changes(Reader& in) {
   LoadChanges changes;
   const std::uint64_t flags = in.bounded(2 * kHasStreamedKeys - 1);
   if ((flags & kHasStreamed) != 0) changes.streamed = read_written_fields(in);
-  if ((flags & kHasStreamedKeys) != 0) changes.streamed_keys = read_hashes(in);
+  if ((flags & kHasStreamedKeys) != 0) changes.streamed_keys = read_key_writes(in);
   if ((flags & kHasLoads) != 0) changes.unfinished = read_loads(in);
   if ((flags & kHasTurns) != 0) changes.turns = read_turns(in);
   changes.ledger.keys = read_ledger_changes(in, (flags & (kHasSetsAndNotes | kHasSetsAndSources)) != 0);

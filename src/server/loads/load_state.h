@@ -33,7 +33,7 @@ struct LoadChanges {
   Turns turns;                     ///< Those that were taken.
   SeriesPrefixes series_prefixes;  ///< Only from release 0.4.0.
   WrittenFields streamed;          ///< Those that each publisher writes outside a load for the first time.
-  std::vector<std::uint64_t> streamed_keys;  ///< Likewise, by their hashes.
+  KeyWrites streamed_keys;         ///< Likewise for each key.
 
   bool operator==(const LoadChanges&) const = default;
 };

@@ -20,11 +20,18 @@ FieldSet read_field_set(Reader& in) {
 
 }  // namespace
 
-void WrittenKeys::add(std::span<const std::uint64_t> hashes) {
-  for (const std::uint64_t hash : hashes) {
-    if (may_have(hash)) continue;
-    keys_.apply({{1}, {hash}});
-    ++count_;
+std::uint64_t WrittenKeys::fields_of(std::uint64_t hash) const {
+  if (is_full()) return UINT64_MAX;
+  const std::span<const SeriesId> stored = keys_.listers_of(hash);
+  return stored.empty() ? 0 : stored.front();
+}
+
+void WrittenKeys::add(const KeyWrites& writes) {
+  for (const auto& [hash, fields] : writes) {
+    const std::uint64_t known = fields_of(hash);
+    if ((fields & ~known) == 0) continue;
+    keys_.apply({{known | fields}, {hash}});
+    count_ += known == 0 ? 1 : 0;
   }
   if (is_full()) keys_ = {};
 }
@@ -75,6 +82,23 @@ WrittenFields read_written_fields(Reader& in) {
     written[publisher] = read_field_set(in);
   }
   return written;
+}
+
+void write_key_writes(Writer& out, const KeyWrites& writes) {
+  out.varint(writes.size());
+  for (const auto& [hash, fields] : writes) {
+    out.fixed(hash);
+    out.varint(fields);
+  }
+}
+
+KeyWrites read_key_writes(Reader& in) {
+  KeyWrites writes;
+  for (auto left = in.bounded(in.remaining()); left > 0; --left) {
+    const auto hash = in.fixed<std::uint64_t>();
+    writes[hash] = in.varint();
+  }
+  return writes;
 }
 
 void write_streams(Writer& out, const std::vector<Stream>& streams) {

@@ -14,17 +14,18 @@ namespace kestrel::loads {
 using FieldSet = std::bitset<kMaxFields>;
 using WrittenFields = std::map<PublisherId, FieldSet>;
 
+/// By the hashes of keys, the fields that were written. Those that are 64 apart share a bit.
+using KeyWrites = std::map<std::uint64_t, std::uint64_t>;
+
 /// The keys, as long as they are few enough that looking up every write costs little. A copy is cheap.
 class WrittenKeys {
  public:
   static constexpr std::size_t kMost = std::size_t{1} << 17U;
 
-  /// Beyond kMost it forgets them, and takes every key for written.
-  [[nodiscard]] bool may_have(std::uint64_t hash) const {
-    return is_full() || !keys_.listers_of(hash).empty();
-  }
+  /// As in KeyWrites. Beyond kMost keys it forgets them, and takes everything for written.
+  [[nodiscard]] std::uint64_t fields_of(std::uint64_t hash) const;
   [[nodiscard]] bool is_full() const { return count_ > kMost; }
-  void add(std::span<const std::uint64_t> hashes);
+  void add(const KeyWrites& writes);
 
   void write(Writer& out) const;
   /// Throws FormatError.
@@ -62,9 +63,11 @@ struct Streams {
 };
 
 void write_written_fields(Writer& out, const WrittenFields& written);
+void write_key_writes(Writer& out, const KeyWrites& writes);
 void write_streams(Writer& out, const std::vector<Stream>& streams);
 /// These throw FormatError.
 WrittenFields read_written_fields(Reader& in);
+KeyWrites read_key_writes(Reader& in);
 std::vector<Stream> read_streams(Reader& in);
 
 }  // namespace kestrel::loads

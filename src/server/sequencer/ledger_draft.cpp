@@ -115,7 +115,6 @@ void LedgerDraft::follow(const Batch& batch, std::span<const CommandResult> resu
 }
 
 void LedgerDraft::note_stream(const Batch& batch, std::span<const CommandResult> results) {
-  const loads::WrittenKeys& keys = loads_.streams.keys;
   loads::FieldSet known;
   for (const loads::WrittenFields* written : {&loads_.streams.written, &std::as_const(streamed_)}) {
     if (const auto found = written->find(batch.publisher_id); found != written->end()) known |= found->second;
@@ -127,10 +126,7 @@ void LedgerDraft::note_stream(const Batch& batch, std::span<const CommandResult>
   for (std::size_t at = 0; at < results.size(); ++at) {
     const CommandView command = batch.commands[at];
     if (command.kind == Command::Kind::kRead) continue;
-    if (!keys.is_full()) {
-      if (const std::uint64_t hash = loads::key_hash(command.key); !keys.may_have(hash))
-        streamed_keys_.push_back(hash);
-    }
+    if (!loads_.streams.keys.is_full()) note_key(command);
     // A program that lists a key gives it every field, and need not go on to stream any.
     if ((command.written & unknown) == 0 || (results[at].listed && !store_.has(command.key))) continue;
     command.for_each_field([&](FieldIndex field, ValueView /*value*/) {
@@ -139,11 +135,16 @@ void LedgerDraft::note_stream(const Batch& batch, std::span<const CommandResult>
   }
 }
 
-std::vector<std::uint64_t> LedgerDraft::streamed_keys() const {
-  std::vector<std::uint64_t> hashes = streamed_keys_;
-  std::ranges::sort(hashes);
-  hashes.erase(std::unique(hashes.begin(), hashes.end()), hashes.end());
-  return hashes;
+void LedgerDraft::note_key(const CommandView& command) {
+  FieldMask fields = command.written;
+  // The mask of a command that only clears fields does not name them.
+  if (fields == kWholeRecord) {
+    fields = 0;
+    command.for_each_field(
+        [&](FieldIndex field, ValueView /*value*/) { fields |= FieldMask{1} << (field % 64U); });
+  }
+  const std::uint64_t hash = loads::key_hash(command.key);
+  if ((fields & ~loads_.streams.keys.fields_of(hash)) != 0) streamed_keys_[hash] |= fields;
 }
 
 bool LedgerDraft::empties_mark(const CommandView& command) const {

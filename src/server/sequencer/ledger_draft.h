@@ -24,7 +24,7 @@ class LedgerDraft {
   /// forgets the keys that it delists.
   [[nodiscard]] loads::LedgerChanges changes() const;
   [[nodiscard]] const loads::WrittenFields& streamed() const { return streamed_; }
-  [[nodiscard]] std::vector<std::uint64_t> streamed_keys() const;
+  [[nodiscard]] const loads::KeyWrites& streamed_keys() const { return streamed_keys_; }
 
  private:
   struct Standing {
@@ -41,6 +41,7 @@ class LedgerDraft {
   void follow(const CommandView& command, const CommandResult& result);
   /// Notes the keys, and its publisher's fields, that a batch outside a load is the first to write.
   void note_stream(const Batch& batch, std::span<const CommandResult> results);
+  void note_key(const CommandView& command);
   /// The ledger keeps the day of a marked key's last write, which tells a later file whether it is still
   /// live.
   void date_write(std::string_view key);
@@ -57,8 +58,8 @@ class LedgerDraft {
   std::optional<loads::Sources> sources_;      ///< Once a batch has had a claim.
   std::map<std::uint64_t, Standing> changed_;  ///< By the key's hash.
   loads::WrittenFields streamed_;
-  std::vector<std::uint64_t> streamed_keys_;  ///< Some come twice.
-  std::vector<Command> consequences_;         ///< Of the batch in hand.
+  loads::KeyWrites streamed_keys_;
+  std::vector<Command> consequences_;  ///< Of the batch in hand.
 };
 
 }  // namespace kestrel::sequencer

@@ -42,9 +42,9 @@ void LiveFields::add_stream(const loads::Stream& stream, FieldIndex field, bool 
   const WriteScope keys{terms.prefixes};
   std::vector<Holder>& holders = holders_[field];
   if (is_declared || (is_recorded && !terms.is_occasional)) {
-    holders.push_back({keys, name + " streams that field", true, true});
+    holders.push_back({keys, name + " streams that field", true, field});
   } else if (is_valued && is_recorded) {
-    holders.push_back({keys, name + " has written that field, but is occasional", false, true});
+    holders.push_back({keys, name + " has written that field, but is occasional", false, field});
   }
   if (feed_.state.streams.predate_record && (is_valued || is_declared))
     holders.push_back({keys, name + " may have streamed it before the upgrade", is_declared});
@@ -73,7 +73,9 @@ void LiveFields::add_updaters(FieldIndex field) {
 
 const std::string* LiveFields::why_left(std::string_view key, FieldIndex field, bool differs) const {
   const auto holder = std::ranges::find_if(holders_[field], [&](const Holder& it) {
-    return it.keys.has_key(key) && (!it.is_by_key || feed_.state.streams.keys.may_have(loads::key_hash(key)));
+    return it.keys.has_key(key) &&
+           (!it.written ||
+            (feed_.state.streams.keys.fields_of(loads::key_hash(key)) >> (*it.written % 64U) & 1U) != 0);
   });
   if (holder == holders_[field].end()) return nullptr;
   if (holder->is_sure || !differs) return &holder->why;

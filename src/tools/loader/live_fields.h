@@ -22,7 +22,7 @@ class LiveFields {
     WriteScope keys;
     std::string why;
     bool is_sure = true;
-    bool is_by_key = false;  ///< It holds only keys that have been written outside loads.
+    std::optional<FieldIndex> written;  ///< It holds only keys in which this was written outside loads.
   };
 
   void add_stream(const loads::Stream& stream, FieldIndex field, bool is_valued);

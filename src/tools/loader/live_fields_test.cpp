@@ -101,13 +101,28 @@ TEST_F(LiveValues, OnePriceThatWasMendedByHandFreezesNoOther) {
   EXPECT_EQ(bids(), "11 22");
 }
 
+TEST_F(LiveValues, NorDoesAWriteOfAnotherField) {
+  tick();
+  feed.commit({{"HSET", "FX:B", "name", "Beta"}, {"HDEL", "FX:B", "name"}});
+  feed.roll(later);
+  EXPECT_EQ(bids(), "11 22");
+}
+
+TEST_F(LiveValues, AKeysFirstTickOutlastsALoadThatIsUnderWay) {
+  tick("FX:B");
+  const auto load = feed.prepare(later, "", {});
+  tick();
+  feed.send(load.plan, load.file.content);
+  expect_failure("is undone", [&] { EXPECT_EQ(bids(), "11 11") << "it is undone"; });
+}
+
 struct ManyLiveValues : LiveValues {
   static loads::LoadState with_most_keys_streamed() {
-    std::vector<std::uint64_t> hashes;
-    while (hashes.size() < loads::WrittenKeys::kMost)
-      hashes.push_back(loads::key_hash(std::to_string(hashes.size())));
+    loads::KeyWrites writes;
+    for (std::size_t key = 0; key < loads::WrittenKeys::kMost; ++key)
+      writes[loads::key_hash(std::to_string(key))] = 1;
     loads::LoadState state;
-    state.apply({.streamed_keys = hashes});
+    state.apply({.streamed_keys = writes});
     return state;
   }
   ManyLiveValues() : LiveValues(with_most_keys_streamed()) {}
@@ -142,9 +157,10 @@ TEST(LiveStates, APricesTimeStaysWithItAndAHaltIsAskedAbout) {
     const std::string time = feed.get("A", "expiry");
     feed.load("Symbol,Close,At,Phase\nA,10,2025-02-20,open\n");
     EXPECT_EQ(feed.get("A", "expiry"), time) << follows;
+    feed.commit({{"HSET", "A", "name", "halted"}});
     feed.streams = {
         {{.name = "halts", .is_occasional = true}, loads::FieldSet().set(schema.find("name").value())}};
-    EXPECT_EQ(objection_to([&] { feed.load("Symbol,Close,At,Phase\nA,11,,halted\n"); }),
+    EXPECT_EQ(objection_to([&] { feed.load("Symbol,Close,At,Phase\nA,11,,open\n"); }),
               Objection::kMayBeLive);
   }
 }
