@@ -160,8 +160,7 @@ TEST(LiveStates, APricesTimeStaysWithItAndAHaltIsAskedAbout) {
     feed.commit({{"HSET", "A", "name", "halted"}});
     feed.streams = {
         {{.name = "halts", .is_occasional = true}, loads::FieldSet().set(schema.find("name").value())}};
-    EXPECT_EQ(objection_to([&] { feed.load("Symbol,Close,At,Phase\nA,11,,open\n"); }),
-              Objection::kMayBeLive);
+    EXPECT_EQ(objection_to([&] { feed.load("Symbol,Close,At,Phase\nA,11,,open\n"); }), Objection::kMayBeLive);
   }
 }
 
