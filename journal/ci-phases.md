@@ -38,7 +38,7 @@ Both had read the list of compile commands.
 | Change | Measured |
 |---|---|
 | Join the tests, the lab and the commands | It cannot halve `make demo`, since the libraries were 74% of that build in Ninja's log of 0.6.0. |
-| Join the libraries too, in sixteens, in a fresh `build/` | `make` took 1,343 processor seconds without ccache. The same steps of 0.6.0 add up to 2,986 s in Ninja's log, which counts time by the clock and so overstates. |
+| Join the libraries too, in sixteens, in a fresh `build/` | `make` took 1,343 processor seconds without ccache. Every tenth of the 681 files that 0.6.0 compiles took 300 s, so about 3,000 for all. |
 | Ask pkg-config about gRPC once | The second look-up took 14 of the 34 s of a first configuration. |
 | Pack the Python module that is built | The wheel used to compile the terminal library again. After `make`, `make package` took 78 s. |
 
