@@ -11,7 +11,7 @@ from rig import programs
 from rig.programs import Failure
 from terminal_daemon import Daemon
 from test_new_histories import PLAIN, lists_members, lose, start
-from test_revocations import assert_refused, renew
+from test_revocations import another_bundle, assert_refused, renew
 from test_seats import await_reading, install, seats, write_list
 from test_server_changes import add, change, place
 
@@ -81,8 +81,10 @@ def test_a_feed_takes_no_write_once_a_server_that_its_restore_overlooked_answers
     feed = make_feed(servers=3)
     restored, backup = list(feed.servers), back_up(feed, tmp_path / "backup")
     add(feed, "s4", "127.0.4.1")
-    change(feed, "remove", "s3")  # So s4 never calls that one.
+    change(feed, "remove", "s3")
+    overlooked = another_bundle(feed, "add", "s4", tmp_path, "--host", "127.0.4.1")  # It never calls s3.
     lose(*feed.servers)
+    feed.servers[3] = overlooked
     start(*restored)
     kestrel("restore", "--config", restored[0].config, backup, *PLAIN)
     wait_until(feed.healthy, "the restored feed")

@@ -244,7 +244,9 @@ def calling(server, caller):
 
 def is_let_in(server, caller):
     bundle = calling(server, caller)
-    return kestrel("backup", "--config", bundle.config, bundle.bundle / "backup", check=False).returncode == 0
+    done = kestrel("backup", "--config", bundle.config, bundle.bundle / "backup", check=False)
+    assert done.returncode == 0 or (done.returncode == 1 and "no server could give a backup" in done.stderr)
+    return done.returncode == 0
 
 
 def test_a_second_rebuild_revokes_the_certificates_of_the_first(make_feed, tmp_path):
