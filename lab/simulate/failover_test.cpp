@@ -62,9 +62,9 @@ class Cluster {
   Dice dice;
   Time now{};
   Duration step = 2ms;
-  std::size_t reads_in_batch = 0;    ///< Each adds about 1,000 bytes to the log, and nothing to the air.
-  std::size_t note_bytes = 0;        ///< Of noise, in each batch.
-  std::size_t repeats_in_batch = 0;  ///< Of its write. Each adds weight, and nothing to the air.
+  std::size_t reads_in_batch = 0;  ///< Each adds about 1,000 bytes to the log, and nothing to the air.
+  std::size_t note_bytes = 0;      ///< Of noise, in each batch.
+  bool publishes = true;
   Exchange exchange;
   ServerCluster& servers = exchange.cluster();
   Machines& machines = servers.machines;
@@ -72,10 +72,10 @@ class Cluster {
 
  private:
   Batch next_batch() {
+    if (!publishes) return {};
     std::vector<Command> commands{{.key = "A", .fields = {{1, now / 1ms}}}};
     if (note_bytes > 0) commands.front().fields.emplace_back(2, noise(note_bytes));
     commands.resize(1 + reads_in_batch, {Command::Kind::kRead, "A"});
-    commands.resize(commands.size() + repeats_in_batch, Command(commands.front()));
     return {.commands = commands};
   }
 };
@@ -111,8 +111,7 @@ void expect_steady(Cluster& cluster, Duration longest_wait) {
 TEST(FailoverSimulation, OnlyAWorthwhileVersionComesEarlyWhereTerminalsHaveNoRoomToSpare) {
   broadcast::AirSettings air = kAir;
   air.terminal_cache_bytes = 2'000'000;
-  const auto shortest_gap = [&](std::uint64_t seed, std::size_t weight) {
-    Duration shortest = 1s;
+  const auto gap_around_batch = [&](std::uint64_t seed, std::size_t weight) {
     Cluster cluster({}, seed, air);
     cluster.step = 1ms;
     const auto next_version = [&] {
@@ -120,15 +119,18 @@ TEST(FailoverSimulation, OnlyAWorthwhileVersionComesEarlyWhereTerminalsHaveNoRoo
           1s, [&, last = cluster.log.head().version] { return cluster.log.head().version > last; });
     };
     cluster.run(4s);
-    next_version();
-    cluster.repeats_in_batch = weight / CommandList{{.key = "A", .fields = {{1, 1}}}}.weight();
-    for (int count = 0; count < 5; ++count) shortest = std::min(shortest, next_version());
-    return shortest;
+    cluster.publishes = false;
+    for (int count = 0; count < 2; ++count) next_version();
+    const Command write{.key = "A", .fields = {{1, 1}}};
+    cluster.exchange.publishing().publish(
+        {.commands = std::vector(weight / CommandList{write}.weight() + 1, write)}, cluster.now);
+    return next_version();
   };
-  for (std::uint64_t seed = 0; seed < 4; ++seed) {
-    const Duration usual = shortest_gap(seed, sequencer::kWeightWorthAVersion / 4);
+  for (std::uint64_t seed = 0; seed < 8; ++seed) {
+    const Duration usual = gap_around_batch(seed, sequencer::kWeightWorthAVersion / 4);
+    const Duration hastened = gap_around_batch(seed, sequencer::kWeightWorthAVersion);
     EXPECT_GT(usual, 20ms) << seed;
-    EXPECT_LT(shortest_gap(seed, sequencer::kWeightWorthAVersion), usual - 2ms) << seed;
+    EXPECT_LT(hastened, usual - 4ms) << seed;
   }
 }
 

@@ -20,7 +20,9 @@ def client(feed, server, name, secret=None):
     return server.redis(username=name, password=secret or credential(feed, name))
 
 
-def admits(feed, server, name, secret=None):
+def admits(feed, server, name, secret=None, at_once=False):
+    """Give `at_once` unless a server has just been stopped, paused or started."""
+
     def ping():
         """A server that cannot catch up gives no verdict on a credential that it does not know."""
         deadline = time.monotonic() + DEADLINE_S
@@ -28,7 +30,7 @@ def admits(feed, server, name, secret=None):
             try:
                 return client(feed, server, name, secret).ping()
             except redis.ResponseError as error:
-                if "cannot vouch" not in str(error) or time.monotonic() > deadline:
+                if at_once or "cannot vouch" not in str(error) or time.monotonic() > deadline:
                     raise
                 time.sleep(0.1)
 

@@ -4,6 +4,7 @@ import contextlib
 import functools
 import http.client
 import os
+import shutil
 import subprocess
 import threading
 import time
@@ -12,7 +13,7 @@ import pytest
 import redis
 
 from harness import kestrel, wait_until
-from server_rig import Publisher, etcd_of, members
+from server_rig import Publisher, answered, etcd_of, members
 from test_links import set_air
 
 HOSTS = [f"192.0.2.{number}" for number in (1, 2, 3)]
@@ -79,6 +80,30 @@ def write_bulk(server, stopping, key="BULK"):
             pass
 
 
+def has_caught_up(learner, leader):
+    return any(
+        each["name"] == learner.name and each["seat"] == "voter" for each in members(leader)["members"]
+    )
+
+
+def test_a_learner_catches_up_under_a_leader_that_it_can_reach(make_feed, machines):
+    feed = start_feed(make_feed, machines)
+    name = wait_until(
+        lambda: next((each["name"] for each in members(feed.servers[0])["members"] if each["leads"]), None)
+    )
+    leader, other, learner = sorted(feed.servers, key=lambda server: server.name != name)
+    kestrel("handover", leader.config, "--to", leader.name)
+    learner.kill()
+    shutil.rmtree(learner.data)
+    wait_until(lambda: not has_caught_up(learner, leader), "the loss of its vote")
+    machines[other.host].lose_all_to(machines[learner.host])
+    machines[learner.host].lose_all_to(machines[other.host])
+    answered(lambda: leader.redis().hset("K0001", "volume", 7) == 0)
+    learner.start(*machines[learner.host].wrapper)
+    wait_until(lambda: has_caught_up(learner, leader), "the learner to catch up")
+    assert answered(lambda: learner.redis().hget("K0001", "volume")) == "7"
+
+
 @pytest.mark.parametrize("restarts", [False, True], ids=["runs on", "restarts"])
 def test_the_two_that_can_write_go_on_undisturbed(make_feed, machines, restarts):
     feed = start_feed(make_feed, machines)
@@ -102,6 +127,7 @@ def test_the_two_that_can_write_go_on_undisturbed(make_feed, machines, restarts)
             if "learner" in [each["seat"] for each in members(third)["members"]]:
                 leaders = [each["name"] for each in members(third)["members"] if each["leads"]]
                 assert third.name in leaders, "a learner that nobody can feed"
+                wait_until(lambda: has_caught_up(cut_off, third), "the learner to catch up")
     finally:
         stopping.set()
     for machine in machines.values():

@@ -195,7 +195,7 @@ def test_a_disk_of_another_start_from_the_same_copies_does_not_join(make_feed, t
     assert feed.start().redis().hget("K0001", "bid") == "2.00"
 
 
-def put_back_copies_from_before_some_writes(make_feed, tmp_path, copies):
+def put_back_copies_from_before_some_writes(make_feed, tmp_path, copies, noted=True):
     """Gives the stopped feed, whose last server has a current disk, and the writer."""
     feed = make_feed(servers=3, start=False)
     checkpoint_every_second(feed)
@@ -206,7 +206,7 @@ def put_back_copies_from_before_some_writes(make_feed, tmp_path, copies):
     writer = Publisher(feed.start().servers)
     writer.advance()
     writer.stop()
-    for server in old:  # A server notes what it holds before it is ready.
+    for server in old if noted else []:  # A server notes what it holds before it is ready.
         server.kill()
         feed.start()
     assert current.redis().exists(writer.key(len(writer.replies)))
@@ -238,12 +238,31 @@ def test_a_current_disk_beside_old_ones_keeps_every_write_and_receipt(make_feed,
         writer.check(server)
 
 
+def test_so_does_one_beside_two_copies_whose_later_writes_nobody_has_noted(make_feed, tmp_path):
+    feed, writer = put_back_copies_from_before_some_writes(make_feed, tmp_path, 2, noted=False)
+    for server in feed.servers:
+        server.start()
+
+    def waits():
+        return any("run `kestrel recover`" in log_of(server) for server in feed.servers)
+
+    if wait_until(lambda: waits() and "waits" or feed.healthy(), "their verdict") == "waits":
+        recover_every_write(feed, writer)
+    else:
+        for server in feed.servers:
+            writer.check(server)
+
+
 def test_one_current_disk_beside_two_old_ones_waits_for_a_recovery_that_keeps_every_write(
     make_feed, tmp_path
 ):
     feed, writer = put_back_copies_from_before_some_writes(make_feed, tmp_path, 2)
+    start_and_await(feed, f"run `kestrel recover` on {feed.servers[-1].name}")
+    recover_every_write(feed, writer)
+
+
+def recover_every_write(feed, writer):
     current = feed.servers[-1]
-    start_and_await(feed, f"run `kestrel recover` on {current.name}")
     current.kill()
     recover(feed, current)
     for server in feed.start().servers:
@@ -278,10 +297,13 @@ def test_old_logs_do_not_go_on_while_a_checkpoint_holds_later_writes(make_feed, 
     assert feed.start().redis().hget("K0001", "bid") == "2.00"
 
 
-@pytest.mark.parametrize("returned", [2, pytest.param(1, marks=TWO_OLD_OF_THREE)])
-def test_old_logs_do_not_go_on_once_a_later_lineage_has_been_heard(make_feed, tmp_path, returned):
+@pytest.mark.parametrize(
+    "returned, parts",
+    [(2, "log checkpoints"), pytest.param(1, "log checkpoints", marks=TWO_OLD_OF_THREE), (2, "log")],
+)
+def test_old_logs_do_not_go_on_once_a_later_lineage_has_been_heard(make_feed, tmp_path, returned, parts):
     def copy_records(source, target):
-        for part in ("log", "checkpoints"):
+        for part in parts.split():
             copy(source / part, target / part)
 
     feed = make_feed(servers=3)
@@ -294,13 +316,16 @@ def test_old_logs_do_not_go_on_once_a_later_lineage_has_been_heard(make_feed, tm
         server.kill()
         feed.start()
     assert first.redis().hget("K0001", "bid") == "2.00"
+    if parts == "log":
+        checkpoint_now(feed.servers[-1], tmp_path)
     feed.kill()
     for server in feed.servers:
         copy_records(server.data, tmp_path / f"current {server.name}")
         copy_records(tmp_path / server.name, server.data)
     for server in feed.servers:
         server.start()
-    wait_until(lambda: "heard a later lineage" in log_of(first), "the advice")
+    reason = "heard a later lineage" + ("|run `kestrel recover`" if parts == "log" else "")
+    wait_until(lambda: re.search(reason, log_of(first)), "the advice")
     for server in feed.servers[:returned]:
         server.kill()
         copy_records(tmp_path / f"current {server.name}", server.data)

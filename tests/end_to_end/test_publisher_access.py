@@ -44,14 +44,17 @@ def test_a_removed_publisher_is_cut_off_and_named_until_it_is_forgotten(make_fee
     assert not admits(feed, away, "gone")
 
 
-def test_a_publisher_is_added_and_rotated_through_every_server_at_once(make_feed):
-    feed = make_feed(servers=3)
+def test_a_publisher_is_added_and_rotated_through_every_server_at_once(make_feed, quiet_disk):
+    feed = make_feed(servers=3, place=quiet_disk)
     publisher(feed, "add", "fx", "--key-prefixes", "FX:", "--occasional")
     assert (feed.folder / "fx.credential").stat().st_mode & 0o077 == 0
     secrets = [credential(feed, "fx")]
 
     def good():
-        (verdicts,) = {tuple(admits(feed, server, "fx", each) for each in secrets) for server in feed.servers}
+        (verdicts,) = {
+            tuple(admits(feed, server, "fx", each, at_once=True) for each in secrets)
+            for server in feed.servers
+        }
         return verdicts
 
     for server in feed.servers:
@@ -73,7 +76,7 @@ def test_a_publisher_is_added_and_rotated_through_every_server_at_once(make_feed
         # These write no file, so they do not take turns.
         list(pool.map(lambda name: publisher(feed, "set", name, "--key-prefixes", name), "abcdef"))
     assert all(listed(feed)[name]["key_prefixes"] == [name] for name in "abcdef")
-    assert all(admits(feed, feed.servers[0], name) for name in "abcdef")
+    assert all(admits(feed, feed.servers[0], name, at_once=True) for name in "abcdef")
 
 
 def test_a_change_outlasts_its_broadcaster(make_feed):
@@ -111,7 +114,7 @@ def test_a_refused_command_changes_neither_the_feed_nor_a_credentials_file(make_
     for name, content in {**unusable, "marked": "secret\r\n".encode("utf-8-sig")}.items():
         (tmp_path / name).write_bytes(content)
     publisher(feed, "add", "marked", "--credential-file", tmp_path / "marked")
-    assert admits(feed, feed.servers[0], "marked", "secret")
+    assert admits(feed, feed.servers[0], "marked", "secret", at_once=True)
     publisher(feed, "remove", "gone")
     before = listed(feed), credential(feed, "kept"), sorted(feed.folder.iterdir())
     for words, advice in {

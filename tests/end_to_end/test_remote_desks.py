@@ -6,10 +6,10 @@ import csv
 import ctypes
 import http.client
 import json
+import multiprocessing
 import re
 import ssl
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -95,45 +95,54 @@ def set_volumes(feed, volume):
     batch.execute()
 
 
-def follow(site, machine, secret, seen, pace):
-    """Watches from the other machine until the volume is -1, and gives the last line."""
+def follow(site, machine, secret, seen, is_removed):
+    """Watches from the other machine until the volume is -1. `seen` holds the last version and volume."""
     with open(machine.wrapper[1].removeprefix("--net=")) as namespace:
         assert ctypes.CDLL(None).setns(namespace.fileno(), CLONE_NEWNET) == 0
-    asked = time.monotonic_ns()
-    with site.open(f"/v1/watch?{pace}", json.dumps({"keys": KEYS, "fields": ["volume"]}), secret) as lines:
+    asked, request = time.monotonic_ns(), json.dumps({"keys": KEYS, "fields": ["volume"]})
+    with site.open("/v1/watch?interval_ms=200", request, secret) as lines:
         for line in filter(bytes.strip, until_deadline(lines)):
             if (update := json.loads(line))["state"] != "live":
                 continue
             assert 0 < int(update["elapsed_ns"]) <= time.monotonic_ns() - asked
             assert update["age_ms"] < update["max_age_ms"] and len(update["records"]) == len(KEYS)
             (volume,) = {int(record["values"]["volume"]) for record in update["records"]}
-            seen.append((update["version"], volume))
+            assert [update["version"], volume] >= seen[:]
+            seen[:] = update["version"], volume
             if volume == -1:
                 break
-    return update
+    assert update["state"] == ("refused" if is_removed else "live")
+    assert not is_removed or "token has been removed" in update["reason"]
 
 
+@pytest.mark.real_time
 def test_forty_clients_on_another_machine_watch_and_a_removed_tokens_stream_ends(site):
     secrets = [site.token("add", f"desk{number}") for number in range(39)] + [site.add_token("leaver")]
-    seen = [[] for _ in secrets]
-    # Each batch changes every key, so each line is whole. Forty streams of every version would pile up here.
-    paces = ["interval_ms=200"] + ["changes=1"] * 39
+    # Each is a process, since one Python process cannot keep up with forty whole streams.
+    fork = multiprocessing.get_context("fork")
+    seen = [fork.Array("q", 2) for _ in secrets]
     set_volumes(site.feed, 0)
-    with contextlib.closing(Machine("192.0.2.1")) as machine, ThreadPoolExecutor(40) as pool:
-        desks = [pool.submit(follow, site, machine, *each) for each in zip(secrets, seen, paces)]
+    with contextlib.closing(Machine("192.0.2.1")) as machine, contextlib.ExitStack() as stack:
+        desks = []
+        for secret, own in zip(secrets, seen):
+            desks.append(
+                fork.Process(target=follow, args=(site, machine, secret, own, secret == secrets[-1]))
+            )
+            desks[-1].start()
+            stack.callback(desks[-1].join)
+            stack.callback(desks[-1].kill)
         for volume in range(1, 16):
             set_volumes(site.feed, volume)
-            wait_until(
-                lambda: all(desk.done() or (own and own[-1][1] == volume) for desk, own in zip(desks, seen))
-            )
+            wait_until(lambda: all(not desk.is_alive() or own[1] == volume for desk, own in zip(desks, seen)))
             if volume == 4:
                 site.token("remove", "leaver")
-                assert "token has been removed" in desks[-1].result(DEADLINE_S)["reason"]
-        changed = seen[0][-1]
-        wait_until(lambda: desks[0].done() or seen[0][-1] > changed, "a version that changes nothing")
+                desks[-1].join(DEADLINE_S)
+        changed = seen[0][0]
+        wait_until(lambda: not desks[0].is_alive() or seen[0][0] > changed, "a version that changes nothing")
         set_volumes(site.feed, -1)
-        assert [desk.result()["state"] for desk in desks] == ["live"] * 39 + ["refused"]
-    assert all(own == sorted(own) for own in seen) and seen[-1][-1][1] == 4
+        wait_until(lambda: not any(desk.is_alive() for desk in desks), "the last lines")
+        assert [desk.exitcode for desk in desks] == [0] * 40
+    assert [own[1] for own in seen] == [-1] * 39 + [4]
     assert site.call("/v1/read?key=K0001", secret=secrets[-1])[0] == 401
 
 

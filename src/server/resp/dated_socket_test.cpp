@@ -196,8 +196,8 @@ class TlsOverDatedSocket : public DatedSocketTest {
   static void give(SSL* side, const std::string& bytes) {
     BIO_write(SSL_get_rbio(side), bytes.data(), static_cast<int>(bytes.size()));
   }
-  std::string transmit() {
-    std::string bytes = output_of(client.get());
+  std::string transmit() { return transmit(output_of(client.get())); }
+  std::string transmit(std::string bytes) {
     const std::size_t unread = socket->tcp().available() + bytes.size();
     asio::write(publisher, asio::buffer(bytes));
     while (socket->tcp().available() < unread) os::sleep_until(os::local_now() + 1ms);
@@ -214,8 +214,15 @@ class TlsOverDatedSocket : public DatedSocketTest {
     }
     SSL_set_block_padding(client.get(), 256);
     SSL_shutdown(client.get());
-    transmit();
+    const std::string alert = output_of(client.get());
+    transmit(alert.substr(0, 1));
+    EXPECT_FALSE(closed());
+    transmit(alert.substr(1));
     EXPECT_TRUE(closed());
+    while (socket->tcp().available() > 0) {
+      read_byte();
+      ASSERT_TRUE(closed());
+    }
   }
 
   Owned<SSL_CTX> servers{SSL_CTX_new(TLS_server_method()), SSL_CTX_free};

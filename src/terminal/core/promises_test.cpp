@@ -1,4 +1,5 @@
 // Each test leaves one defence as the only thing between the terminal and a broken promise.
+#include "expected_failure.h"
 #include "format/wire/seal.h"
 #include "terminal/core/test_rig.h"
 
@@ -181,14 +182,18 @@ TEST(HotRecords, AirFromTheStartOfANewFeedWhoseCycleHasYetToBeMeasured) {
   Rig rig(noisy_store(20'000, 500));
   const core::Query hot{.keys = rig.some_keys(50, 20'000)};
   rig.broadcaster.change_settings({.rate_bits_per_second = 4'000'000, .popular_keys = hot.keys});
+  const Instant began = rig.now;
   EXPECT_TRUE(rig.read(hot, 10s)) << rig.pending.reason;
+  expect_failure("longer", [&] { EXPECT_LE(rig.now - began, 6s) << "they take longer"; });
 }
 
 TEST(HotRecords, HaveTheirPricesAiredFarMoreOftenThanTheRest) {
   Rig rig(noisy_store(20'000, 500));
   const core::Query hot{.keys = rig.some_keys(100, 20'000)};
   rig.broadcaster.change_settings({.rate_bits_per_second = 4'000'000, .popular_keys = hot.keys});
+  const Instant began = rig.now;
   EXPECT_TRUE(rig.read(hot, 17s)) << rig.pending.reason;
+  expect_failure("longer", [&] { EXPECT_LE(rig.now - began, 7s) << "they take longer"; });
   rig.loss = 0;
   for (int start = 0; start < 4; ++start) {
     rig.remembered = {};

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "expected_failure.h"
 #include "terminal/core/test_traffic.h"
 
 namespace kestrel::terminal_testing {
@@ -68,7 +69,9 @@ TEST(Terminal, LosesNoTurnWhenTheSameServerTakesOverAgain) {
   ASSERT_FALSE(rig.await(read, 2s));
   const Duration turn = rig.broadcaster.status().outlook.record_wait;
   rig.broadcaster.take_over(2, rig.store.version() - 2, rig.now);
+  const Instant began = rig.now;
   EXPECT_TRUE(rig.await(read, turn));
+  expect_failure("longer", [&] { EXPECT_LE(rig.now - began, turn - 500ms) << "it waits longer"; });
 }
 
 TEST(Terminal, FollowsKeysThroughSplitsAndMerges) {

@@ -174,11 +174,7 @@ TEST_P(WeakSignal, IsNamedWithoutABreak) {
 
 TEST_F(Weather, ASignalTooWeakForAnyReportIsNamed) {
   lose_nearly_every_seal(rig);
-  const core::ReadId read = open_records();
-  EXPECT_FALSE(rig.await(read, 10s));
-  // A seal that does get through hides the trouble for three seconds.
-  for (int step = 0; step < 30 && rig.pending.condition != core::Condition::kNoSignal; ++step)
-    EXPECT_FALSE(rig.await(read, 100ms));
+  EXPECT_FALSE(rig.await(open_records(), 10s));
   EXPECT_EQ(rig.pending.condition, core::Condition::kNoSignal);
   EXPECT_THAT(rig.pending.reason, HasSubstr("packet loss"));
 }
