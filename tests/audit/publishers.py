@@ -63,7 +63,8 @@ class Publisher:
         self._done: list[Batch] = []
 
     def run(self) -> None:
-        while self._pending or not self._plan.reached("quiet"):
+        """A branch may be so short that it is quiet before this process has loaded. It still gets a batch."""
+        while self._pending or not self._done or not self._plan.reached("quiet"):
             if not self._pending:
                 self._provoke()
                 self._pending = [self._next_batch() for _ in range(self._dice.randint(1, 3))]

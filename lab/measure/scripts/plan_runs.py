@@ -1,5 +1,8 @@
 #!/usr/bin/python3
-"""Prints what `kestrel plan` expects of a workload, beside what the bench measures on real processes."""
+"""Prints what `kestrel plan` expects of a workload, beside what the bench measures on real processes.
+
+It exits with 1 if the plan is over a quarter from a median wait, or from the cycle.
+"""
 
 import argparse
 import csv
@@ -52,10 +55,13 @@ def main() -> None:
     if real.get("violations") != 0:
         raise SystemExit(real.get("error") or real["violation_examples"])
     table_head("Seconds", "Planned", "Median", "Longest", "Reads")
+    pairs = [(planned["cycle_s"], real["air"]["announced_cycle_s"])]
     for figure, kind in [("first_read_wait_s", "new_records"), ("power_on_wait_s", "power_on_records")]:
         wait = real["wait_s"][kind]
         table_row(kind, planned[figure]["other"], wait["p50"], wait["max"], wait["count"])
-    table_row("cycle", planned["cycle_s"], real["air"]["announced_cycle_s"], "", "")
+        pairs.append((planned[figure]["other"], wait["p50"]))
+    table_row("cycle", *pairs[0], "", "")
+    raise SystemExit(any(abs(expected - measured) > measured / 4 for expected, measured in pairs))
 
 
 if __name__ == "__main__":
