@@ -13,6 +13,7 @@ from harness import DEADLINE_S, KESTREL, kestrel, wait_until
 from server_rig import checkpoint_every_second, wait_for_successor
 from terminal_daemon import Daemon, next_update
 from test_importing import load
+from test_seats import install, seats, write_list
 from test_traders_page import Page
 
 KEYS = [f"K{n:04}" for n in range(1, 1001)]
@@ -242,3 +243,14 @@ def test_a_bad_mark_refuses_its_whole_batch(feed, words):
     with pytest.raises(redis.ResponseError):
         batch.execute()
     assert feed.redis().hget("K0001", "last") == "1.25" and unfinished(feed) == []
+
+
+def test_an_encrypted_feed_airs_no_key_of_a_load_to_other_channels(make_feed, tmp_path):
+    import kestrel
+
+    feed = make_feed("--channel", "first=K00", "--encrypted")
+    seats(feed, "apply", write_list(tmp_path, {1: "*"}))
+    abandon(feed, day(tmp_path, "2.00", KEYS[109:950]))
+    with kestrel.Terminal(install(feed, tmp_path, 1), state_folder=tmp_path / "state") as terminal:
+        keys = ("K0099", "K0100", "K0500", "K1000")
+        assert [terminal.read([key]).stamp.unfinished_load for key in keys] == [False, True, True, True]

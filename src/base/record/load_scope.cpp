@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/record/channel_table.h"
+
 namespace kestrel {
 inline namespace record {
 namespace {
@@ -24,6 +26,11 @@ void LoadScope::add(const LoadScope& other) {
   first_ = std::min(first_, other.first_);
   last_ = std::max(last_, other.last_);
   fields_ = fields_ == 0 || other.fields_ == 0 ? 0 : fields_ | other.fields_;
+}
+
+void LoadScope::widen_to_runs(const KeyRouter& router) {
+  first_ = cut(router.run_of(first_).range.lower);
+  last_ = cut(router.run_of(last_).range.upper.value_or(std::string(kKeyBytes, '\xFF')));
 }
 
 bool LoadScope::has_key(std::string_view key) const { return cut(key) >= first_ && cut(key) <= last_; }

@@ -9,6 +9,8 @@
 namespace kestrel {
 inline namespace record {
 
+class KeyRouter;
+
 /// A range of keys and a set of fields. It may take in more than it was given, and never less.
 class LoadScope {
  public:
@@ -22,6 +24,8 @@ class LoadScope {
   LoadScope(std::string_view first, std::string_view last, std::span<const FieldIndex> fields);
 
   void add(const LoadScope& other);
+  /// Takes in the whole of each run of keys that it touches, so that its ends show no key.
+  void widen_to_runs(const KeyRouter& router);
 
   [[nodiscard]] bool has_key(std::string_view key) const;
   [[nodiscard]] bool has_keys_under(std::string_view prefix) const;
