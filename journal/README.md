@@ -178,6 +178,11 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [maker-of-packets](maker-of-packets.md) | Air a report while it is applied, and turn faster the channels of the terminals that keep least. In simulated time, a 64 MB terminal on `consolidated` waits 10 s, where it waited 21. | |
 | [engine-costs](engine-costs.md) | Plan a lane in the order of its ids, send an entry's pieces together, and commit early when pipelined publishers pause. Proposing an update takes 1,740 ns for 2,520, and an entry of 2.4 MB commits in 29 ms for 48. | |
 | [held-back-fixes](held-back-fixes.md) | Hold back the fixes that had not passed CI, and record what failed. They have since come back. | |
+| [valuation-bench](valuation-bench.md) | Value portfolios where a workload has rules, and check each total in the model. Charge a sum only with earlier losses. | |
+| [searches](searches.md) | Keep a superset of the matching keys with no index, and check it by ordinary reads. | |
+| [trading-day](trading-day.md) | Let the operator name the normal statuses, and air closed sessions as a second list. | Where that list airs, by features-in-format-4 |
+| [archive](archive.md) | Record the log outside the servers, and rebuild any past version from it. | |
+| [features-in-format-4](features-in-format-4.md) | Air closed markets and new rules after the bytes that a terminal of 0.6.0 reads. | |
 | [unreleased-work](unreleased-work.md) | Leave the archive, searches and other unreleased work out of 0.6.0. | |
 | [holdings-beside-0.4.0](holdings-beside-0.4.0.md) | Run the readers of 0.4.0 and 0.6.0 on 1,970 holdings files. That found one bug, and the 84 that both call complete have the same amounts. | |
 | [instrument-files-in-two-releases](instrument-files-in-two-releases.md) | Give the same files of instruments to 0.4.0 and 0.6.0, and compare what each takes. | |

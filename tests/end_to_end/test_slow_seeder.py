@@ -41,9 +41,9 @@ def test_the_others_go_on_from_the_best_log_on_a_very_slow_disk(make_feed, quiet
     if not keeps_its_vote:
         wait_for_words(lagging, f"if the disk of {slow.name} is an old copy")
         emptied.stop()
-        replace = "replace", "--config", lagging.config, emptied.name, "--confirm-off"
-        # The slow disk can outlast the command's wait, and it then asks to be run again.
-        wait_until(lambda: kestrel(*replace, check=False).returncode == 0, "the replacement")
+        done = kestrel("replace", "--config", lagging.config, emptied.name, "--confirm-off", check=False)
+        # Until the third server is back, the only quorum has the slow disk in it.
+        assert done.returncode == 0 or "no steady quorum" in done.stderr
         emptied.start()
     wait_until(
         lambda: emptied.status().get("on_air") or lagging.status().get("on_air"), "the others to go on"
