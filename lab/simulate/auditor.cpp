@@ -144,7 +144,10 @@ Position Auditor::due(Time now) const {
   Position least = greatest(&ChannelAuditor::heard);
   for (const ChannelIndex channel : unbroken.empty() ? heard_ : unbroken)
     least = std::min(least, channels_[channel].heard());
-  for (const ChannelIndex channel : unbroken) least = std::max(least, channels_[channel].heard_long_ago(now));
+  Duration wait{};
+  for (const ChannelIndex channel : unbroken) wait = std::max(wait, channels_[channel].longest_wait(now));
+  for (const ChannelIndex channel : unbroken)
+    least = std::max(least, channels_[channel].heard_before(wait, now));
   return least;
 }
 
