@@ -1,0 +1,39 @@
+# The tests that changed for 0.7.0
+
+A model that wrote none of the changes read them, so the verdicts are model-made. It built and ran nothing.
+It read every hunk that alters an existing test, rig, checker, model, planted bug or promise from 605e8267 to 611b8edd.
+It read new test files only where they replace an old check.
+
+## Looser checks that still stand
+
+| Check | What it misses | The test that would be as strict |
+|---|---|---|
+| The stories of a very slow disk and of a full one that alone holds the writes | They now pause the lagging server where they killed it, so they avoid the new wait for an operator. With the kill, the slow story stayed down after `replace` in its author's three runs. That is a known issue with no test. No such run of the full disk is recorded. | Keep the kill as a second case of each: await the advice, run `replace`, and check the writes. The slow one is an expected failure. |
+| `RandomCrashes` with three servers | Its operator follows the advice whenever the status gives it, so a needless stop passes. The simulated supervisors forbid one, but use no real log. The checks of writes are unchanged. | Allow the advice only if at most one voter of the best log has kept its disk. |
+| The rig's `vouching`, which the harness still calls `kestrel` | It now answers round after round, so a needless second question passes. | Answer again only for certificates and channels, and use the plain command by default. |
+| The archive's test of survival | It no longer demands that a running archive outlast the move of its own host. An expected failure does, and the way round it is tested. | Give the archive a certificate of its own, and put that move back. |
+| `RetiredKeys.ComeBackMarkedHoweverManyFollowThem` | It passed, and is now an expected failure, since the filter that marked live keys falsely is gone. | Keep an exact set of the deleted keys. |
+
+## Looser checks that were mended
+
+| Check | What is demanded now |
+|---|---|
+| `is_let_in` took any failed backup for a refusal. | It demands status 1 and the command's message. |
+| The comparison of the plan with real processes only printed its figures. | It fails beyond a quarter. |
+| The promises named fewer cases of an old copy beside an empty disk than the model excuses, and not the new wait. | They name the wait, and copies from a change of voters. |
+
+## Changes that follow from a cure
+
+| Check | Verdict |
+|---|---|
+| Files of bonds get a feed with no multiplier. | That is the feed that they had before. The tests' desk chooses it by looking into the file, and under a declared multiplier of 1 some would be wrong and complete. The promises now say so, and no test shows it. |
+| The tests of `Scanner` change server at most six times. | A scan must now stay on one server. They still forbid a missed key, and demand an error from a walk that keeps moving. |
+| The tests of `Access` date a ping instead of dropping it, and two publishers send a bare `PING` first. | Together with those of `Silent`, they are as strict. No bound changed. |
+| The restore airs 6,000 seats instead of 20,000. | The 20,000 keep their two minutes in simulated time. A real server that is a few times slower than that would now pass. |
+| The plan is held to its quarter in simulated time. | That is stricter for each start. Real processes are compared only in the benchmarks. |
+| The bench's checker and tap credit more repairs. | Each has a test that still catches the true fault. The tap waits for a replay whether or not one was promised, so only unit tests check that promise. |
+| The tests of graces, of owners inferred from rights, and of guessed pence and marks are gone. | Their behaviour is gone too. A purge still deletes a marked key that a stream writes. |
+| Later files of one portfolio are valued under its name. | The questions are still demanded under another name. |
+| Limits moved from the known issues to the promises. | No assumption of the six promises changed, and their expected failures remain. The limit on a sign of life behind a delayed write has no test, and its proof was not checked. |
+
+The rest are as strict or stricter. That includes `voters.pml`, whose excused stories belong only to new searches of three servers.
