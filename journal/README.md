@@ -178,6 +178,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [maker-of-packets](maker-of-packets.md) | Air a report while it is applied, and turn faster the channels of the terminals that keep least. In simulated time, a 64 MB terminal on `consolidated` waits 10 s, where it waited 21. | |
 | [engine-costs](engine-costs.md) | Plan a lane in the order of its ids, send an entry's pieces together, and commit early when pipelined publishers pause. Proposing an update takes 1,740 ns for 2,520, and an entry of 2.4 MB commits in 29 ms for 48. | |
 | [held-back-fixes](held-back-fixes.md) | Hold back the fixes that had not passed CI, and record what failed. They have since come back. | |
+| [changed-tests-0.7.0](changed-tests-0.7.0.md) | A second reader's verdict on each test that changed for 0.7.0. | |
 | [valuation-bench](valuation-bench.md) | Value portfolios where a workload has rules, and check each total in the model. Charge a sum only with earlier losses. | |
 | [searches](searches.md) | Keep a superset of the matching keys with no index, and check it by ordinary reads. | |
 | [trading-day](trading-day.md) | Let the operator name the normal statuses, and air closed sessions as a second list. | Where that list airs, by features-in-format-4 |

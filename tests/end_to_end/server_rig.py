@@ -37,6 +37,16 @@ def etcd_of(server):
     return int("".join(task.read_text() for task in tasks))
 
 
+def kill_and_await_removal(lagging, other):
+    lagging.kill()
+    wait_until(lambda: [each["seat"] for each in members(other)["members"]].count("voter") == 2, "two voters")
+
+
+def asks_to_vouch_for(disk, server):
+    """Whether `server` waits for an operator, since that other server's disk could be an old copy."""
+    return f"if the disk of {disk.name} is an old copy" in json.dumps(members(server))
+
+
 def members(server):
     """What `kestrel members` says with this server's settings."""
     return json.loads(kestrel("members", server.config, "--json", check=False).stdout)

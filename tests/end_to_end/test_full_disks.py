@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from harness import kestrel, wait_until
-from server_rig import Publisher
+from server_rig import Publisher, asks_to_vouch_for, kill_and_await_removal
 
 
 @pytest.fixture
@@ -37,14 +37,15 @@ def fill(folder, leaving=0):
         os.posix_fallocate(filler.fileno(), 0, free.f_bavail * free.f_frsize - leaving)
 
 
-def test_the_others_go_on_from_the_best_log_on_a_full_disk(make_feed, small_disk):
+@pytest.mark.parametrize("keeps_its_vote", [True, False])
+def test_the_others_go_on_from_the_best_log_on_a_full_disk(make_feed, small_disk, keeps_its_vote):
     _, outside, enter = small_disk
     feed = make_feed(servers=3, start=False)
     full, *others = feed.servers
     move_data(full, small_disk)
     full.start(*enter)
     feed.start()
-    others[1].signal(signal.SIGSTOP)  # It keeps its vote, so the start needs no operator.
+    others[1].signal(signal.SIGSTOP) if keeps_its_vote else kill_and_await_removal(others[1], full)
     writer = Publisher([full])
     writer.advance()
     writer.stop()
@@ -57,6 +58,11 @@ def test_the_others_go_on_from_the_best_log_on_a_full_disk(make_feed, small_disk
     full.start(*enter)
     for server in others:
         server.start()
+    if not keeps_its_vote:
+        wait_until(lambda: asks_to_vouch_for(full, others[1]), "the question")
+        others[0].stop()
+        kestrel("replace", "--config", others[1].config, others[0].name, "--confirm-off")
+        others[0].start()
     later = Publisher([others[1]], "later")
     later.advance()
     later.stop()

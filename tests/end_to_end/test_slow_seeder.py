@@ -3,8 +3,11 @@
 import shutil
 import signal
 
+import pytest
+
 from harness import wait_until
-from server_rig import Publisher
+from server_rig import Publisher, asks_to_vouch_for, kill_and_await_removal
+from test_known_faults import known_fault
 
 
 def start_on_a_very_slow_disk(server):
@@ -13,10 +16,13 @@ def start_on_a_very_slow_disk(server):
     server.start(*tracer, f"--trace={syncs}", f"--inject={syncs}:delay_exit=900ms")
 
 
-def test_the_others_go_on_from_the_best_log_on_a_very_slow_disk(make_feed, quiet_disk):
+@pytest.mark.parametrize(
+    "keeps_its_vote", [True, pytest.param(False, marks=known_fault("the last of two voters is not trusted"))]
+)
+def test_the_others_go_on_from_the_best_log_on_a_very_slow_disk(make_feed, quiet_disk, keeps_its_vote):
     feed = make_feed(servers=3, place=quiet_disk)
     slow, emptied, lagging = feed.servers
-    lagging.signal(signal.SIGSTOP)  # It keeps its vote, so the start needs no operator.
+    lagging.signal(signal.SIGSTOP) if keeps_its_vote else kill_and_await_removal(lagging, slow)
     writer = Publisher([slow])
     writer.advance()
     writer.stop()
@@ -26,9 +32,13 @@ def test_the_others_go_on_from_the_best_log_on_a_very_slow_disk(make_feed, quiet
     start_on_a_very_slow_disk(slow)
     emptied.start()
     lagging.start()
-    wait_until(
-        lambda: emptied.status().get("on_air") or lagging.status().get("on_air"), "the others to go on"
-    )
+
+    def have_gone_on():
+        if asks_to_vouch_for(slow, lagging):
+            pytest.fail("they wait for an operator")
+        return emptied.status().get("on_air") or lagging.status().get("on_air")
+
+    wait_until(have_gone_on, "the others to go on")
     later = Publisher([lagging], "later")
     later.advance()
     later.stop()
