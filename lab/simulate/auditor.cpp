@@ -144,10 +144,7 @@ Position Auditor::due(Time now) const {
   Position least = greatest(&ChannelAuditor::heard);
   for (const ChannelIndex channel : unbroken.empty() ? heard_ : unbroken)
     least = std::min(least, channels_[channel].heard());
-  Duration wait{};
-  for (const ChannelIndex channel : unbroken) wait = std::max(wait, channels_[channel].longest_wait(now));
-  for (const ChannelIndex channel : unbroken)
-    least = std::max(least, channels_[channel].heard_before(wait, now));
+  for (const ChannelIndex channel : unbroken) least = std::max(least, channels_[channel].heard_long_ago(now));
   return least;
 }
 

@@ -12,9 +12,7 @@ constexpr Duration kLongestUnnoticedSilence = 601ms;
 constexpr std::size_t kFixedBytes = 160'000;
 /// For all of that together, however large the models.
 constexpr std::size_t kMostAllowedBytes = 200'000;
-/// By the manual, a channel waits this long for a later carrier,
-constexpr Duration kLongestWaitForCarrier = 1501ms;
-/// and this long in all for reports that queue at the sender.
+/// By the manual, a channel waits up to 5 s for a later one.
 constexpr Duration kLongestWaitForOthers = 5001ms;
 
 Position newest_report(const Tap& tap) { return {tap.lineage(), tap.newest_report()}; }
@@ -64,8 +62,7 @@ void ChannelAuditor::weigh(const wire::ModelFrame& frame, const Schema& schema) 
 // cannot hold what is arriving and a second block of reports.
 void ChannelAuditor::received(ByteView datagram, Time arrival, bool admitted, std::size_t cache_bytes) {
   const Position before = newest_report(tap_);
-  const bool ended =
-      tap_.hear(datagram, arrival, [&](const wire::Block& block) { note_queue(block, arrival); });
+  const bool ended = tap_.hear(datagram, arrival);
   const bool is_tiny = cache_bytes < least_memory(tap_.largest_report_block());
   if (ended && (!is_tiny || (admitted && newest_report(tap_) != before))) heard_ = newest_report(tap_);
   cycle_ = is_tiny ? std::max(cycle_, tap_.cycle()) : tap_.cycle();
@@ -80,15 +77,6 @@ void ChannelAuditor::received(ByteView datagram, Time arrival, bool admitted, st
   if (!is_sure || sure_.tap().lineage() != tap_.lineage()) return;
   heard_ = std::max(heard_, std::min(newest_report(sure_.tap()), newest_report(tap_)));
   if (sure_.tap().cycle() == tap_.cycle()) cycle_ = tap_.cycle();
-}
-
-void ChannelAuditor::note_queue(const wire::Block& block, Time arrival) {
-  if (block.label.lineage != tap_.lineage()) return;
-  for (Reader payload(block.payload); !payload.done();) {
-    const auto frame = wire::read_frame(payload);
-    if (const auto* beacon = frame ? std::get_if<wire::BeaconFrame>(&*frame) : nullptr)
-      queued_since_ = arrival - (beacon->latest - truth_.at(tap_.lineage()).reading(beacon->version));
-  }
 }
 
 void ChannelAuditor::showed(const wire::Block& block) {
@@ -141,15 +129,9 @@ void ChannelAuditor::check_gap(const core::CoreAnswer& answer, Time now) const {
           "P5: an answer after {:.3f} s of silence from the reports", seconds(silence(now)));
 }
 
-// A queue may have grown for as long as no beacon has told of it.
-Duration ChannelAuditor::longest_wait(Time now) const {
-  return std::clamp(kLongestWaitForCarrier + (now - queued_since_), kLongestWaitForCarrier,
-                    kLongestWaitForOthers);
-}
-
-Position ChannelAuditor::heard_before(Duration span, Time now) const {
-  const auto later = std::ranges::lower_bound(heard_by_, now - span, {}, &std::pair<Time, Position>::first);
-  return later == heard_by_.begin() ? Position() : std::prev(later)->second;
+Position ChannelAuditor::heard_long_ago(Time now) const {
+  const bool any = !heard_by_.empty() && now - heard_by_.front().first > kLongestWaitForOthers;
+  return any ? heard_by_.front().second : Position();
 }
 
 bool ChannelAuditor::is_unbroken(Time now) const {

@@ -37,10 +37,8 @@ class ChannelAuditor {
 
   [[nodiscard]] const Tap& tap() const { return tap_; }
   [[nodiscard]] Position heard() const { return heard_; }
-  /// How long the other channels may wait for it.
-  [[nodiscard]] Duration longest_wait(Time now) const;
-  /// What it had over `span` ago, which is at most any channel's longest wait.
-  [[nodiscard]] Position heard_before(Duration span, Time now) const;
+  /// What it had 5 s ago. No other channel may hold that back any longer.
+  [[nodiscard]] Position heard_long_ago(Time now) const;
   /// Whether it is tuned in, is not silent, and has no gap in its first section.
   [[nodiscard]] bool is_unbroken(Time now) const;
   [[nodiscard]] Duration cycle() const { return cycle_; }
@@ -57,7 +55,6 @@ class ChannelAuditor {
   [[nodiscard]] Duration silence(Time now) const { return now - std::max(tap_.last_news(), heard_again_); }
   void weigh(const wire::ModelFrame& frame, const Schema& schema);
   void count_repair(Version through);
-  void note_queue(const wire::Block& block, Time arrival);
 
   ChannelIndex channel_;
   const Truth& truth_;
@@ -69,8 +66,6 @@ class ChannelAuditor {
   Duration cycle_{};  ///< The longest of those that may be the last that the terminal heard announced.
   Position heard_;    ///< The latest lineage, and its newest report, that the terminal is known to have had.
   Time heard_again_{};
-  /// The arrival of its last beacon, less how long the reports that it passed had waited at the sender.
-  Time queued_since_{};
   std::map<GroupIndex, Model> models_;
   std::deque<std::pair<Time, Position>> heard_by_;  ///< At the latest turns of the terminal's timers.
   BySection<bool> gap_open_{};

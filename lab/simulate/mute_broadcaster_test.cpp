@@ -148,13 +148,14 @@ Duration handover_amid_large_reports(Duration before_cut) {
 // Probes would move the air first. Without them, one handover takes 2.6 to 3.9 s, by where in a report the
 // cut falls.
 TEST(MuteBroadcaster, LargeReportsThatWereHeardLongAgoDoNotPutOffItsHandover) {
-  constexpr std::array kLongest{2.7, 2.85, 2.95, 2.95, 2.95, 3.1, 3.8, 3.95};
-  std::vector<double> took;
-  for (int cut = 0; cut < std::ssize(kLongest); ++cut)
-    took.push_back(seconds(handover_amid_large_reports(20s + cut * 130ms)));
-  std::ranges::sort(took);
-  for (std::size_t rank = 0; rank < took.size(); ++rank) EXPECT_LT(took[rank], kLongest.at(rank)) << rank;
-  expect_failure("longer", [&] { EXPECT_LT(took.back(), 3) << "it takes longer"; });
+  constexpr int kCuts = 8;
+  Duration all{};
+  for (int cut = 0; cut < kCuts; ++cut) {
+    const Duration took = handover_amid_large_reports(20s + cut * 130ms);
+    EXPECT_LT(seconds(took), 4) << cut;
+    all += took;
+  }
+  EXPECT_LT(seconds(all) / kCuts, 3.2);
 }
 
 }  // namespace

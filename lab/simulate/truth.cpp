@@ -29,13 +29,9 @@ void Chronicle::extend_schema(Schema schema) {
   routers_[head() + 1] = KeyRouter(schema_.channels);
 }
 
-FeedTime Chronicle::reading(Version version) const {
-  const auto noted = readings_.find(version);
-  return noted != readings_.end() ? noted->second : time(version);
-}
-
 bool Chronicle::has_reached(Version version, FeedTime wanted) const {
-  return time(version) == wanted || reading(version) >= wanted;
+  const auto reading = readings_.find(version);
+  return time(version) == wanted || (reading != readings_.end() ? reading->second : time(version)) >= wanted;
 }
 
 void Chronicle::rewind(Version version, Schema schema) {

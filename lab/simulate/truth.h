@@ -44,8 +44,6 @@ class Chronicle {
   }
   /// The first version that had a group.
   [[nodiscard]] Version added_at(GroupIndex group) const { return added_at_.at(group); }
-  /// The feed clock at that version.
-  [[nodiscard]] FeedTime reading(Version version) const;
   /// Whether the feed clock had reached a time at that version, or the time is exactly its stamp.
   [[nodiscard]] bool has_reached(Version version, FeedTime wanted) const;
   /// Empty if the key is absent.
