@@ -297,14 +297,26 @@ def test_a_witness_vouches_for_no_write_of_which_it_lacks_a_group(make_feed, tmp
         assert arrives(feed, desk)
 
 
-def test_a_relay_does_not_vouch_for_the_start_of_a_loss(make_feed):
+def test_a_relay_does_not_vouch_for_the_start_of_a_loss(make_feed, tmp_path):
+    """Just after a start, a large report can pass the filter. Its acknowledgement is then true."""
+
+    def shows(name):
+        status, answer = desk.call("/v1/read?key=K0001&field=name&timeout_ms=200")
+        return status == 200 and answer["records"][0]["values"]["name"] == name
+
+    def is_held_back():
+        if name := write_much(feed):
+            wait_until(lambda: shows(name), "the acknowledged write", deadline_s=10)
+        return name is None
+
     feed = make_feed(start=False)
     set_air(feed, f'destinations = ["{NEAR}"]')
-    with relay(NEAR, "--to", SITE_GROUP, "--interface", "lo"):
+    with desk_on(SITE_GROUP, feed, tmp_path) as desk, relay(NEAR, "--to", SITE_GROUP, "--interface", "lo"):
         feed.start()
-        wait_until(lambda: write_much(feed), "an acknowledgement")
+        first = wait_until(lambda: write_much(feed), "an acknowledgement")
+        wait_until(lambda: shows(first), "the first write")
         with dropping("udp dport 9101 ip length > 1400"):
-            assert write_much(feed) is None
+            wait_until(is_held_back, "a write that is not acknowledged")
 
 
 @pytest.mark.parametrize("way", ["to the only relay", "to one of two", "to a further relay"])
