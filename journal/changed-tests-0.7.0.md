@@ -8,7 +8,6 @@ It read new test files only where they replace an old check.
 
 | Check | What it misses | The test that would be as strict |
 |---|---|---|
-| The stories of a very slow disk and of a full one that alone holds the writes | They now pause the lagging server where they killed it, so they avoid the new wait for an operator. With the kill, the slow story stayed down after `replace` in its author's three runs. That is a known issue with no test. No such run of the full disk is recorded. | Keep the kill as a second case of each: await the advice, run `replace`, and check the writes. The slow one is an expected failure. |
 | `RandomCrashes` with three servers | Its operator follows the advice whenever the status gives it, so a needless stop passes. The simulated supervisors forbid one, but use no real log. The checks of writes are unchanged. | Allow the advice only if at most one voter of the best log has kept its disk. |
 | The rig's `vouching`, which the harness still calls `kestrel` | It now answers round after round, so a needless second question passes. | Answer again only for certificates and channels, and use the plain command by default. |
 | The archive's test of survival | It no longer demands that a running archive outlast the move of its own host. An expected failure does, and the way round it is tested. | Give the archive a certificate of its own, and put that move back. |
@@ -37,3 +36,11 @@ It read new test files only where they replace an old check.
 | Limits moved from the known issues to the promises. | No assumption of the six promises changed, and their expected failures remain. The limit on a sign of life behind a delayed write has no test, and its proof was not checked. |
 
 The rest are as strict or stricter. That includes `voters.pml`, whose excused stories belong only to new searches of three servers.
+
+## Changed after that reading
+
+| Check | Change |
+|---|---|
+| The stories of a very slow disk and of a full one | They had come to pause the lagging server where they killed it, which avoided the new wait for an operator. The kill is back as a second case of each. The full disk's passes after `replace`, though that command reports no quorum. The slow one is an expected failure. No second reader saw these. |
+| `test_a_relay_does_not_vouch_for_the_start_of_a_loss` | It demands that each acknowledged write be readable within 10 s, until one is held back. A model found it as strict on false acknowledgements. It now passes a false vouch that repair makes good in time. |
+| The audit's publishers | Each sends a batch however short its branch. A model found that as strict. |

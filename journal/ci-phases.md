@@ -45,6 +45,20 @@ Both had read the list of compile commands.
 GCC warns falsely of joined sources (`-Wsubobject-linkage`), so that build has no warnings. The tests' build stays by file, and has them all. The
 packages that the tests try come from the joined build, since that is what a fresh clone makes.
 
+## The first whole run
+
+With a partly warm ccache, the first phase took 13.5 minutes and the packages' tests 2.6. On 16 cores each, the plain end-to-end tests took 10.6 minutes, and the
+sanitized ones were then at 62%. So the sanitized now have three fifths of the cores.
+
+Each of its failures had a cause in the tree, and none came from a stall:
+
+| Failure | Cause |
+|---|---|
+| Four tests of lineages | A fault of the product. The supervisor's new core gave its own server a clock of zero, so a lone server began its lineages from 1970. Its simulation models no clocks. |
+| Four tests of the simulation's checker | A stricter bound on late carriers threw on their made-up beacons. It was taken back, since those tests need rewriting with it. |
+| The start of a loss before a relay | The test was wrong. Its report sometimes passes the filter, and a terminal then reads it. Why it passes was not traced. |
+| The version in the changelog | Its heading had a remark. |
+
 ## Tests that failed by chance
 
 | Test | Cause | Fix |

@@ -298,7 +298,7 @@ def test_a_witness_vouches_for_no_write_of_which_it_lacks_a_group(make_feed, tmp
 
 
 def test_a_relay_does_not_vouch_for_the_start_of_a_loss(make_feed, tmp_path):
-    """Just after a start, a large report can pass the filter. Its acknowledgement is then true."""
+    """A report sometimes passes the filter. Its acknowledgement is then true."""
 
     def shows(name):
         status, answer = desk.call("/v1/read?key=K0001&field=name&timeout_ms=200")

@@ -61,7 +61,8 @@ def test_the_others_go_on_from_the_best_log_on_a_full_disk(make_feed, small_disk
     if not keeps_its_vote:
         wait_until(lambda: asks_to_vouch_for(full, others[1]), "the question")
         others[0].stop()
-        kestrel("replace", "--config", others[1].config, others[0].name, "--confirm-off")
+        done = kestrel("replace", "--config", others[1].config, others[0].name, "--confirm-off", check=False)
+        assert "no steady quorum" in done.stderr, "the full disk cannot make a quorum with one other"
         others[0].start()
     later = Publisher([others[1]], "later")
     later.advance()
