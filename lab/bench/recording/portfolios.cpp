@@ -19,6 +19,12 @@ Portfolio whole_records(const workload::Layout& layout) {
   return portfolio;
 }
 
+/// A first valuation would propose to count it as cash, and ask.
+bool may_be_currency(std::string_view key) {
+  return key.size() == 3 &&
+         std::ranges::all_of(key, [](char letter) { return letter >= 'A' && letter <= 'Z'; });
+}
+
 bool is_of_prices(const Portfolio& portfolio, const workload::Layout& layout) {
   return std::ranges::all_of(portfolio.fields,
                              [&](std::size_t field) { return layout.in_first_group(field); });
@@ -61,7 +67,8 @@ Portfolio watchlist_among(const std::vector<std::string>& keys, const workload::
 Portfolio valuation_of(std::vector<std::string> keys, const workload::ValuationRules& rules,
                        const workload::Layout& layout) {
   std::set<std::string> seen;
-  std::erase_if(keys, [&](const std::string& key) { return !seen.insert(key).second; });
+  std::erase_if(keys,
+                [&](const std::string& key) { return may_be_currency(key) || !seen.insert(key).second; });
   Portfolio portfolio{.keys = std::move(keys), .valued = true};
   std::ranges::copy(rules.numbers(), std::back_inserter(portfolio.fields));
   if (rules.currency) portfolio.fields.push_back(*rules.currency);

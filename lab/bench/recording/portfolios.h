@@ -21,7 +21,7 @@ std::vector<std::string> hottest_keys(const std::filesystem::path& workload,
 Portfolio watchlist_among(const std::vector<std::string>& keys, const workload::Layout& layout,
                           std::mt19937_64& random);
 
-/// Holds each of the keys once.
+/// Holds each of the keys once, but for those that could be a currency's code.
 Portfolio valuation_of(std::vector<std::string> keys, const workload::ValuationRules& rules,
                        const workload::Layout& layout);
 
