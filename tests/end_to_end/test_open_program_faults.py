@@ -140,15 +140,18 @@ def in_the_fork():
 # A handler that is registered before the library's runs after it.
 getattr(ctypes.CDLL(None), "__register_atfork")(in_the_fork, None, None, None)
 import kestrel
-def open_terminal():
-    kestrel.Terminal(sys.argv[1], state_folder=sys.argv[2], sharing="private").close()
-open_terminal()
+def open_terminal(while_open):
+    with kestrel.Terminal(sys.argv[1], state_folder=sys.argv[2], sharing="private"):
+        while_open()
+open_terminal(lambda: None)
 assert not has_folder()
-opener = threading.Thread(target=open_terminal)
+child_has_looked = threading.Event()  # Closing would unlock the folder for the child too.
+opener = threading.Thread(target=open_terminal, args=[child_has_looked.wait])
 if os.fork() == 0:
     print(has_folder())
     os._exit(0)
 os.wait()
+child_has_looked.set()
 opener.join()
 """
 
