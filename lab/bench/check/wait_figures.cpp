@@ -35,6 +35,12 @@ void WaitFigures::add(const TerminalRecord& terminal) {
   }
   for (const recording::ReadRefused& refusal : terminal.refusals) ++refusals_[refusal.reason];
 
+  std::vector<Spell> snapshots;
+  for (const recording::Ask& ask : terminal.asks) {
+    if (ask.purpose == recording::Purpose::kPinned)
+      snapshots.push_back({evidence_.run.from + ask.due, answered[ask.id]});
+  }
+
   std::map<std::pair<recording::Time, std::uint32_t>, recording::Time> first_answered;
   for (const recording::Ask& ask : terminal.asks) {
     const recording::Time due = evidence_.run.from + ask.due;
@@ -54,6 +60,13 @@ void WaitFigures::add(const TerminalRecord& terminal) {
         in_time ? std::optional(wait_of(steps[ask.id], due, terminal.deafness)) : std::nullopt;
     for (Waits* waits : {&waits_, &by_group_[evidence_.link.group_of(terminal.number)]})
       waits->add(ask, portfolio, due - on >= kTuningIn, !is_first, wait);
+    if (is_first && ask.purpose != recording::Purpose::kPinned && !terminal.lives.empty()) {
+      const Life& life = next_life == terminal.lives.begin() ? *next_life : *std::prev(next_life);
+      const Spell open{due, std::min(answered[ask.id], evidence_.run.to)};
+      tails_.add(kind_of(ask, portfolio, due - on >= kTuningIn, false),
+                 wait ? std::optional(wait->whole) : std::nullopt,
+                 circumstances_of(open, life, snapshots, evidence_.faults));
+    }
     if (!is_first && portfolio.standing && first->second <= due)
       wait ? warm_watches_.add(wait->whole) : warm_watches_.add_endless();
   }
@@ -87,6 +100,7 @@ void WaitFigures::describe_groups(Result& result) const {
 
 void WaitFigures::describe(Result& result) const {
   waits_.describe(result);
+  tails_.describe(result);
   describe_groups(result);
   result["other_wait_s"]["watched_warm"] = warm_watches_.summary(std::chrono::seconds(1));
   result["answer_age_s"] = ages_.summary(std::chrono::seconds(1));

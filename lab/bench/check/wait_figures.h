@@ -1,6 +1,7 @@
 // How long reads waited, and how old their answers were.
 #pragma once
 
+#include "lab/bench/check/tail_figures.h"
 #include "lab/bench/check/terminal_promises.h"
 #include "lab/bench/check/waits.h"
 
@@ -20,6 +21,7 @@ class WaitFigures {
 
   const Evidence& evidence_;
   Waits waits_;
+  TailFigures tails_;
   std::vector<Waits> by_group_;
   std::map<std::string, std::uint64_t> refusals_;
   Histogram warm_watches_;  ///< Repeats of a watch that had already been answered once.

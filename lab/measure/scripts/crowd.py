@@ -1,5 +1,9 @@
 #!/usr/bin/python3
-"""Plays a workload on a crowd of terminals, and prints the main figures and how idle the machine was.
+"""Plays a workload on a crowd of terminals, and prints the main figures and where the time went.
+
+For each program it gives the cores that one process spent computing, in the kernel (mostly sending and
+receiving) and queued for a core. It slept for the rest. For each kind of read it gives the waits, and what
+went on around the slowest tenth and around the rest.
 
 Other options go to `kestrel-lab bench`, such as --kill-broadcaster-at and --pause-terminals-at.
 """
@@ -10,6 +14,8 @@ import subprocess
 import tempfile
 from pathlib import Path
 from typing import Any
+
+from process_times import process_times
 
 LAB = Path(__file__).resolve().parents[3] / "build/kestrel-lab"
 SAMPLE_S = 10
@@ -41,6 +47,10 @@ def watch_machine(bench: subprocess.Popen[bytes]) -> None:
     print(f"GB free: {free[0]:.0f} at first, {min(free):.0f} at least")
 
 
+def spell(figures: dict[str, float]) -> str:
+    return " ".join(f"{name} {figure:.3g}" for name, figure in figures.items())
+
+
 def summarise(result: dict[str, Any]) -> None:
     terminals = result["terminals"]
     print(
@@ -57,6 +67,12 @@ def summarise(result: dict[str, Any]) -> None:
         "p50/p99:",
         *(f"{name} {each['p50']:.3g}/{each['p99']:.3g}" for name, each in figures.items() if each["count"]),
     )
+    print("air:", spell(result["air"]["shares"]), f"cycle {result['cycle_s']:.3g} s")
+    for kind, tail in result.get("tails", {}).items():  # An earlier release's bench has none.
+        if kind.startswith(("new_", "power_on_")):
+            slowest, rest = tail["slowest_tenth"], tail["rest"]
+            around = (f"{name} {slowest[name]:.2g}/{rest[name]:.2g}" for name in slowest)
+            print(f"{kind}:", spell(tail["wait_s"]), "| slowest tenth/rest:", *around)
     print(*result["notes"], sep="\n")
 
 
@@ -67,15 +83,21 @@ def main() -> None:
     parser.add_argument("--scale", default="1", help="Of the records, the updates, the link and the cache")
     parser.add_argument("--seconds", default="600")
     parser.add_argument("--tail-seconds", default="60", help="How long the last reads may wait")
+    parser.add_argument("--valuations", action="store_true", help="Value the new portfolios")
+    parser.add_argument("--generator", help="The kestrel-lab program that makes the workload, if another")
     parser.add_argument("--lab", default=LAB, help="The kestrel-lab program")
     options, others = parser.parse_known_args()
     with tempfile.TemporaryDirectory(prefix="kestrel-crowd-") as folder, tempfile.TemporaryFile() as output:
         size = ["--terminals", options.terminals, "--seconds", options.seconds]
         size += ["--tail-seconds", options.tail_seconds, "--scale", options.scale]
-        subprocess.run([options.lab, "generate", options.workload, "--out", folder, *size], check=True)
+        size += ["--valuations"] * options.valuations
+        generator = options.generator or options.lab
+        subprocess.run([generator, "generate", options.workload, "--out", folder, *size], check=True)
         command = [options.lab, "bench", folder, "--per-core", "1000", "--json", *others]
-        with subprocess.Popen(command, stdout=output) as bench:
+        with process_times("kestrel-lab-desk") as times, subprocess.Popen(command, stdout=output) as bench:
             watch_machine(bench)
+        for program, means in sorted(times.means().items()):
+            print(f"{program}:", spell(means))
         output.seek(0)
         summarise(json.load(output))
     raise SystemExit(bench.returncode)
