@@ -20,6 +20,8 @@ constexpr std::array kMarkets = {Market{"market", "market", 64, 49.1, 10.6, 10, 
                                  Market{"wide-60mb", "wide", 60, 54.5, 9.8, 10, 150},
                                  Market{"registry", "registry", 64, 75, 14.8, 10, 200},
                                  Market{"brief", "brief", 64, 190.2, 18.5, 10, 400},
+                                 Market{"memo", "memo", 64, 188, 21, 10, 400},
+                                 Market{"memo-ragged", "memo-ragged", 64, 193, 21, 5, 400},
                                  Market{"sealed", "sealed", 64, 350.5, 89.2, 2, 400},
                                  Market{"vault", "vault", 64, 236, 24, 5, 400}};
 

@@ -1,4 +1,5 @@
-// Records of 200 bytes that compress to about half, of which an update rewrites a quarter.
+// Records of 200 bytes that compress to about half, of which an update rewrites a quarter: `brief`, and
+// the memos, which are as large and less regular.
 #pragma once
 
 #include <memory>

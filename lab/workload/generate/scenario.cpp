@@ -29,6 +29,10 @@ Scenario wide(Weather weather, int tail_seconds) {
           .tail_seconds = tail_seconds};
 }
 
+Scenario like_brief(Dataset dataset) {
+  return {.dataset = dataset, .hot_watch_share = 0.5, .weather = Weather::kMostlyBursts, .tail_seconds = 400};
+}
+
 }  // namespace
 
 double Scenario::update_rate(std::int64_t at_ms) const {
@@ -53,11 +57,9 @@ const std::map<std::string, Scenario>& scenarios() {
       {"storm", wide(Weather::kStorm, 420)},
       {"registry",
        {.dataset = Dataset::kRegistry, .dependent_share = 0.5, .hot_watch_share = 0.5, .tail_seconds = 300}},
-      {"brief",
-       {.dataset = Dataset::kBrief,
-        .hot_watch_share = 0.5,
-        .weather = Weather::kMostlyBursts,
-        .tail_seconds = 400}},
+      {"brief", like_brief(Dataset::kBrief)},
+      {"memo", like_brief(Dataset::kMemo)},
+      {"memo-ragged", like_brief(Dataset::kRaggedMemo)},
       {"vault", {.dataset = Dataset::kVault, .hot_watch_share = 0.5, .tail_seconds = 600}},
       {"sealed", {.dataset = Dataset::kSealed, .hot_watch_share = 0.5, .tail_seconds = 600}},
       {"consolidated",

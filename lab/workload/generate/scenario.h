@@ -13,6 +13,8 @@ enum class Dataset : std::uint8_t {
   kWide,
   kRegistry,
   kBrief,
+  kMemo,
+  kRaggedMemo,
   kSealed,
   kVault,
   kConsolidated

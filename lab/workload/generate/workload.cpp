@@ -25,6 +25,8 @@ std::unique_ptr<Source> source_of(const Scenario& scenario) {
     case Dataset::kRegistry:
       return registry_source(scenario);
     case Dataset::kBrief:
+    case Dataset::kMemo:
+    case Dataset::kRaggedMemo:
       return brief_source(scenario);
     case Dataset::kVault:
       return vault_source(scenario);
@@ -42,6 +44,8 @@ std::string_view valuation_rules_of(Dataset dataset) {
     case Dataset::kRegistry:
       return R"({"price": ["staff"], "name": "name", "default_currency": "EUR", "default_multiplier": 1})";
     case Dataset::kBrief:
+    case Dataset::kMemo:
+    case Dataset::kRaggedMemo:
       return R"({"price": ["last", "bid"], "name": "detail_1", "default_currency": "USD", "default_multiplier": 1})";
     case Dataset::kHostile:
     case Dataset::kVault:

@@ -120,7 +120,7 @@ TEST_F(Workload, TheWorkloadsThatHaveTargetsAreFrozen) {
   const std::map<std::string, std::string> frozen = {
       {"market", "697b92d39025ab25"},   {"wide", "8239f0ec4c57c66b"},  {"storm", "ddcfc3dcd14b23d0"},
       {"registry", "0cabe83fc6e50ca6"}, {"burst", "d76e3ff6126dc4e6"}, {"brief", "8b09ed7bda35d026"},
-      {"sealed", "965495efdddd5ada"}};
+      {"sealed", "965495efdddd5ada"},   {"memo", "61fd53e9f7cf26eb"},  {"memo-ragged", "b4ffb937e6fd60b3"}};
   for (const auto& [name, expected] : frozen) {
     write(name, name == "burst" ? 90 : 60);
     workload::Digest digest = 0;
@@ -236,6 +236,43 @@ TEST_F(Workload, BriefRecordsCompressToAboutHalfAndAnUpdateRewritesAQuarter) {
     for (const auto& field : fields.items()) rewritten += widths.at(field.key());
     EXPECT_EQ(rewritten, 50);
   }
+}
+
+TEST_F(Workload, MemosHaveUnevenLettersAndEveryUpdateSetsTheTime) {
+  write("memo", 5);
+  std::map<char, double> letters;
+  for (const std::string& text : column(5)) {
+    ASSERT_EQ(text.size(), 26U);
+    for (const char letter : text) ++letters[letter];
+  }
+  EXPECT_EQ(letters.size(), 48U);
+  EXPECT_NEAR(letters['e'] / letters['t'], std::pow(2, 1.1), 0.05);
+  std::set<json> times;
+  double updates = 0;
+  for (const std::string& line : lines("updates.jsonl")) {
+    const json batch = json::parse(line);
+    for (const json& fields : batch.at("set")) times.insert(fields.at("serial"));
+    updates += static_cast<double>(batch.at("set").size());
+  }
+  EXPECT_NEAR(static_cast<double>(times.size()), updates, 2);
+}
+
+TEST_F(Workload, RaggedMemosChangeLengthAndComeAndGo) {
+  write("memo-ragged", 195);
+  std::set<std::size_t> lengths;
+  for (const std::string& text : column(5)) lengths.insert(text.size());
+  EXPECT_EQ(std::pair(*lengths.begin(), *lengths.rbegin()), std::pair(14UL, 38UL));
+  const std::vector<std::string> keys = column(0);
+  std::set<std::string> listed(keys.begin(), keys.end());
+  std::size_t removals = 0;
+  for (const std::string& line : lines("updates.jsonl")) {
+    const json batch = json::parse(line);
+    for (const auto& [key, fields] : batch.at("set").items())
+      ASSERT_EQ(listed.insert(key).second, fields.size() == 10);
+    for (const json& key : batch.value("delete", json::array())) removals += listed.erase(key);
+  }
+  EXPECT_EQ(listed.size(), keys.size() + 20);
+  EXPECT_GT(removals, 5U);
 }
 
 TEST_F(Workload, BriefLosesOnePacketInAHundredMostlyInBursts) {
