@@ -1,7 +1,5 @@
 #include "lab/simulate/real_cycles.h"
 
-#include "format/live_code/table.h"
-
 namespace kestrel::lab::simulate {
 namespace {
 
@@ -12,12 +10,6 @@ void measure(const wire::Frame& frame, recording::Time at, check::CycleMeter& me
     meter.aired(recording::PageAired{page->page, page->group, page->group == kKeyGroup, page->range.lower,
                                      page->range.upper.value_or(""), page->first_slot, page->end_slot - 1U},
                 at);
-  }
-  if (const auto* table = std::get_if<wire::TableFrame>(&frame))
-    meter.aired(recording::TableAired{live_code::Table(table->bytes).groups()});
-  if (const auto* body = std::get_if<wire::SymbolFrame>(&frame)) {
-    const live_code::Symbol symbol = live_code::read_symbol(body->bytes);
-    if (symbol.stripe == 0) meter.aired(recording::SymbolAired{symbol.table, symbol.index}, at);
   }
   // Hot records air with their keys, and besides their turn on a disk.
   const auto* rows = std::get_if<wire::RowsFrame>(&frame);

@@ -25,12 +25,6 @@ void ReloadEvidence::note(const wire::Frame& frame) {
   if (const auto* report = std::get_if<wire::ReportFrame>(&frame)) note_report(*report);
   if (const auto* repair = std::get_if<wire::RepairFrame>(&frame)) note_repair(*repair);
   if (const auto* window = std::get_if<wire::WindowFrame>(&frame)) windows_.push_back(*window);
-  if (const auto* table = std::get_if<wire::TableFrame>(&frame))
-    tables_.try_emplace(live_code::name_of_table(table->bytes), table->bytes);
-  if (const auto* body = std::get_if<wire::SymbolFrame>(&frame)) {
-    const live_code::Symbol symbol = live_code::read_symbol(body->bytes);
-    raise(symbols_[{symbol.table, symbol.stripe}][symbol.index], symbol.version);
-  }
   if (const auto* page = std::get_if<wire::PageFrame>(&frame))
     raise(pages_[{page->group, page->page}], page->version);
   if (const auto* rows = std::get_if<wire::RowsFrame>(&frame)) {
@@ -62,25 +56,12 @@ Version ReloadEvidence::last_lost_before_start(Section section, Version through)
   return heard.rbegin()->first >= through ? saved_->last_lost(section, through) : through;
 }
 
-bool ReloadEvidence::has_symbols_for(GroupIndex group, RecordId id, Version lost) const {
-  return std::ranges::any_of(tables_, [&](const auto& named) {
-    const live_code::Table& table = named.second;
-    const std::optional<live_code::Table::Place> place = table.place_of(id);
-    if (!place || (table.groups() & only(group)) == 0) return false;
-    const auto stripe = symbols_.find({table.name(), place->strand / table.records_in_row()});
-    if (stripe == symbols_.end()) return false;
-    live_code::SymbolSet heard;
-    for (const auto& [index, version] : stripe->second) heard[index] = version >= lost;
-    return heard[place->row] || heard.count() >= table.shape().rows;
-  });
-}
-
 bool ReloadEvidence::vouches_for(GroupIndex group, RecordId id, Version lost) const {
   const auto reaches = [&](const auto& latest, auto place) {
     const auto found = latest.find({group, place});
     return found != latest.end() && found->second >= lost;
   };
-  return reaches(pages_, page_of(id)) || reaches(rows_, id) || has_symbols_for(group, id, lost) ||
+  return reaches(pages_, page_of(id)) || reaches(rows_, id) ||
          (saved_ && saved_->vouches_for(group, id, lost)) ||
          std::ranges::any_of(windows_, [&](const wire::WindowFrame& window) {
            return window.group == group && window.version >= lost &&

@@ -6,7 +6,6 @@
 #include <memory>
 #include <set>
 
-#include "format/live_code/table.h"
 #include "format/wire/frames.h"
 #include "lab/simulate/world.h"
 
@@ -22,10 +21,8 @@ class ReloadEvidence {
 
   /// The last version up to `through` whose report was neither heard nor within reach of repair, or zero.
   [[nodiscard]] Version last_lost(Section section, Version through) const;
-  /// Whether a page or a row from that version on has been heard, or enough symbols, or a window that
-  /// reaches over it.
+  /// Whether a page or a row from that version on has been heard, or a window that reaches over it.
   [[nodiscard]] bool vouches_for(GroupIndex group, RecordId id, Version lost) const;
-  [[nodiscard]] std::size_t tables_heard() const { return tables_.size(); }
   /// Whether nothing was heard of some report after `after`, up to `through`.
   [[nodiscard]] bool missed_any(Section section, Version after, Version through) const;
 
@@ -42,7 +39,6 @@ class ReloadEvidence {
 
   void note_report(const wire::ReportFrame& report);
   void note_repair(const wire::RepairFrame& repair);
-  [[nodiscard]] bool has_symbols_for(GroupIndex group, RecordId id, Version lost) const;
   /// The same as last_lost(), for a version from before the first that was heard in this start.
   [[nodiscard]] Version last_lost_before_start(Section section, Version through) const;
 
@@ -51,10 +47,6 @@ class ReloadEvidence {
   std::map<std::pair<GroupIndex, PageNumber>, Version> pages_;  ///< The latest of each.
   std::map<std::pair<GroupIndex, RecordId>, Version> rows_;
   std::vector<wire::WindowFrame> windows_;
-  std::map<live_code::TableName, live_code::Table> tables_;
-  /// By table and stripe.
-  std::map<std::pair<live_code::TableName, std::uint32_t>, std::map<live_code::SymbolIndex, Version>>
-      symbols_;
 };
 
 }  // namespace kestrel::lab::simulate

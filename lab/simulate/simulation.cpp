@@ -24,8 +24,7 @@ std::size_t draw_records(Dice& dice, Market market) {
 }
 
 /// The link is sized to the data, so that a cycle takes from a few seconds to about a minute.
-broadcast::AirSettings draw_air(Dice& dice, const Traffic& traffic, std::size_t records, Market market,
-                                bool live) {
+broadcast::AirSettings draw_air(Dice& dice, const Traffic& traffic, std::size_t records, Market market) {
   const std::size_t data_bytes = records * traffic.record_bytes();
   const double cycle_seconds = dice.spread(4, 15);
   broadcast::AirSettings air{
@@ -38,7 +37,6 @@ broadcast::AirSettings draw_air(Dice& dice, const Traffic& traffic, std::size_t 
       .repair_share = dice.pick({0.15, 0.15, 0.03}),
       .other_repair_speed = dice.pick({1.8, 1.8, 0.5}),
       .hot_records = dice.pick<std::size_t>({0, 20, 300, 10'000})};
-  if (live) air.live_code = broadcast::LiveCodeUse::kAlways;
   // Far more than fits, so that records air as rows.
   if (market == Market::kBulky) air.terminal_cache_bytes = records * 300;
   if (market == Market::kVast) air.terminal_cache_bytes *= 4;
@@ -63,11 +61,11 @@ class Run {
         trace_(trace),
         dice_(seed, 0),
         market_(draw_market(Dice(seed, 1))),
-        live_(market_ != Market::kBulky && Dice(seed, 48).chance(0.2)),
+        masked_(market_ != Market::kBulky && Dice(seed, 48).chance(0.2)),
         records_(draw_records(dice_, market_)),
-        traffic_(dice_.fork(), records_, market_ == Market::kBulky, live_),
+        traffic_(dice_.fork(), records_, market_ == Market::kBulky, masked_),
         channels_(Dice(seed, 2), traffic_),
-        air_(channels_.widened(draw_air(dice_, traffic_, records_, market_, live_))),
+        air_(channels_.widened(draw_air(dice_, traffic_, records_, market_))),
         updates_per_version_(dice_.count(2, 120)),
         run_chance_(dice_.maybe(0.002, 0.05)),
         series_chance_(market_ == Market::kVast ? dice_.spread(0.1, 0.8) : 0),
@@ -84,13 +82,12 @@ class Run {
     };
     tell("", fmt::format("{} servers, with monitors {:.2f} s away", cluster_.servers,
                          seconds(cluster_.monitor_delay)));
-    if (live_) tell("", "the live code airs");
     // The second terminal's cache may not be what the schedule counts on.
     for (const std::size_t cache :
          {air_.terminal_cache_bytes, dice_.count(100'000, 5'000'000) + channels_.further_cache_bytes()}) {
       const Dish dish = channels_.draw_dish();
       sites_.push_back(std::make_unique<Site>(dice_.fork(), Dice(seed, 49 + sites_.size()),
-                                              live_ && (seed + sites_.size()) % 2 == 0, exchange_.truth(),
+                                              masked_ && (seed + sites_.size()) % 2 == 0, exchange_.truth(),
                                               traffic_, cache, dish, result_.tally));
       tell("", fmt::format("a terminal with a cache of {} bytes, {}", cache, dish.describe()));
     }
@@ -122,8 +119,7 @@ class Run {
     for (auto& site : sites_) site->finish(now_);
     result_.tally["models retrained"] += exchange_.tap().retrainings();
     result_.tally["rows of large reports"] += exchange_.tap().report_rows();
-    result_.tally["tables of the live code"] += exchange_.tap().evidence().tables_heard();
-    if (!live_ && exchange_.tap().heard_row_disk()) ++result_.tally["runs in which a group airs as rows"];
+    if (exchange_.tap().heard_row_disk()) ++result_.tally["runs in which a group airs as rows"];
     if (exchange_.chronicle().schema().channels.count() > 1) ++result_.tally["runs with several channels"];
     if (market_ == Market::kVast) ++result_.tally["runs on a vast market"];
     result_.tally["takeovers"] += exchange_.takeovers() - 1;
@@ -324,7 +320,7 @@ class Run {
   bool trace_;
   Dice dice_;
   Market market_;
-  bool live_;  ///< The live code airs, however ill it suits the data.
+  bool masked_;  ///< Most texts keep their length, so that reports carry masks.
   std::size_t records_;
   Traffic traffic_;
   ChannelPlan channels_;

@@ -1,10 +1,7 @@
 """Open faults of reads, as strict expected failures. Each has a file in journal/bugs."""
 
-import contextlib
-import itertools
 import random
 import string
-import time
 
 import kestrel as library
 import pytest
@@ -44,36 +41,6 @@ def test_a_new_terminal_reads_a_small_channel_of_a_feed_with_words_in_a_few_cycl
                 terminal.read(["K00007"], ["bid"], timeout=25)
             except (library.Waiting, library.Stale) as error:
                 pytest.fail(f"the {name} terminal had no price after five cycles: {error}")
-
-
-def test_a_kept_record_that_the_live_code_cannot_pack_is_answered_at_once(make_feed, tmp_path):
-    dice, longer = random.Random(1), range(7, 300_000, 30_000)
-    records = "symbol,price,terms\n" + "".join(
-        f"K{n:06},1,{dice.randbytes(30 if n in longer else 20).hex()}\n" for n in range(300_000)
-    )
-    types = {"symbol": "text", "price": "int", "terms": "bytes"}
-    fields = [{"name": name, "type": kind} for name, kind in types.items()]
-    schema = {"key": "symbol", "fields": fields, "groups": [["price"], ["terms"]]}
-    feed = make_feed("--cache-bytes", 2_600_000, schema=schema, records=records, rate=16_000_000)
-
-    def kinds_of_disk():
-        return [disk["kind"] for disk in feed.servers[0].status().get("air", {}).get("disks", [])]
-
-    wait_until(lambda: "live" in kinds_of_disk(), "the live code")
-    with terminal_with(feed, tmp_path, f"keep = {[f'K{n // 100:04}' for n in longer]}") as terminal:
-        terminal.read([f"K{n + 1:06}" for n in longer], timeout=DEADLINE_S)
-        time.sleep(3 * terminal.status().cycle)
-        # A record that has been read stays in hand, so each try asks for others.
-        steps = itertools.cycle(range(2, 90))
-
-        def are_at_hand(step):
-            terminal.read([], timeout=DEADLINE_S)
-            with contextlib.suppress(library.Waiting, library.Stale):
-                return terminal.read([f"K{n + step:06}" for n in longer], timeout=0)
-
-        wait_until(lambda: are_at_hand(next(steps)), "the kept pages")
-        if not are_at_hand(0):
-            pytest.fail("the longer records wait for the air")
 
 
 def test_a_snapshot_outlasts_a_removal_in_a_small_channel(make_feed, tmp_path):

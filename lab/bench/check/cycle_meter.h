@@ -26,7 +26,8 @@ class CycleMeter {
   void aired(const recording::PageAired& frame, recording::Time at);
   void aired(const recording::RowsAired& frame, recording::Time at);
   void aired(const recording::TableAired& frame) { live_groups_ = frame.groups; }
-  /// The live code's symbols air in a fixed order, so they are timed as a group's records are.
+  /// The bench also judges releases up to 0.6.0. Their live code's symbols air in a fixed order, so they are
+  /// timed as a group's records are.
   void aired(const recording::SymbolAired& frame, recording::Time at);
   /// Call for each part of a report. A sender that goes back to replay reports goes back in its rows too.
   void reported(std::uint64_t version);

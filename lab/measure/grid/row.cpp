@@ -43,7 +43,6 @@ class Row {
     writer_.write_updates_until(kUpdatesAhead);
     broadcast::AirSettings air = updater::air_settings(workload_);
     air.hot_records = static_cast<std::size_t>(static_cast<double>(air.hot_records) * settings.scale);
-    if (settings.only_pages) air.live_code = broadcast::LiveCodeUse::kNever;
     air_.emplace(workload_, air);
     for (const Cell& cell : cells) add_terminals(cell);
   }

@@ -23,7 +23,6 @@ struct Settings {
   /// to a machine and not to a design. Turn it on for a market that only just fits: with 0.06, 0.2.0 waits 15
   /// s on wide/heavy, as real processes do, and without it 0.08 s. See journal/grid.md.
   double stalls = 0;
-  bool only_pages = false;
   std::optional<int> patience_s;  ///< In place of each cell's own.
   bool spare_core = true;         ///< Each terminal has a second core for its background work.
 };

@@ -39,8 +39,8 @@ class FormChooser {
   }
 
   void mask_texts() {
-    for (FieldIndex index = 0; FieldEdits & field : fields_) {
-      const std::optional<Alphabet> alphabet = choose_masks(index++, field);
+    for (const FieldEdits& field : fields_) {
+      const std::optional<Alphabet> alphabet = choose_masks(field);
       if (!alphabet) continue;
       for (const std::uint32_t place : field.places) {
         edits_[place].value = alphabet->mask(text_in(edits_[place].value), text_in(previous_[place]));
@@ -69,15 +69,7 @@ class FormChooser {
   }
 
  private:
-  /// Leaves the places that are to be masked, if any are.
-  std::optional<Alphabet> choose_masks(FieldIndex index, FieldEdits& field) const {
-    if (const auto asked = forms_.alphabets.find(index); asked != forms_.alphabets.end()) {
-      std::erase_if(field.places, [&](std::uint32_t place) {
-        return !asked->second.spells(text_in(edits_[place].value)) ||
-               !asked->second.spells(text_in(previous_[place]));
-      });
-      return asked->second;
-    }
+  [[nodiscard]] std::optional<Alphabet> choose_masks(const FieldEdits& field) const {
     // Texts that keep their length only by chance are not worth a column of their own.
     return 2 * field.places.size() > field.count ? alphabet_that_pays(field.places) : std::nullopt;
   }

@@ -2,8 +2,6 @@
 // version.
 #pragma once
 
-#include <map>
-
 #include "base/record/layout.h"
 #include "base/record/text_mask.h"
 
@@ -15,8 +13,6 @@ struct Forms {
   bool shortest = false;
   /// The numbers of these groups do so in any case, and their texts stay whole.
   GroupSet whole = 0;
-  /// These fields' texts are masked in these alphabets wherever they can be, however short the air is.
-  std::map<FieldIndex, Alphabet> alphabets;
 };
 
 /// Turns absolute edits into differences and masks, wherever that takes less air than their values and their

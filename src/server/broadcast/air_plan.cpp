@@ -34,10 +34,7 @@ constexpr double kMostPartialRepeatShare = 0.01;
 /// A second of waiting for keys and prices from power-on counts as this many seconds of waiting for the rest.
 /// It is below 1 because the flat disk's period also sets the wait of every first read beyond the cache.
 constexpr double kQuickDiskWeight = 0.8;
-/// Beside the live code, every first read of whole records waits for most of a period.
-constexpr double kQuickDiskWeightBesideLiveCode = 0.45;
-/// If that has the prices too, the keys need only come before a new terminal's cache has filled with symbols.
-/// The same goes for keys and links, in a feed that has no prices.
+/// The same for keys and links, in a feed that has no prices.
 constexpr double kWeightOfKeysAlone = 0.18;
 /// No first read waits for either disk if the market fits with this share of the cache to spare. Prices are
 /// then worth more, since a valuation is the main job.
@@ -53,8 +50,6 @@ constexpr double kBytesToIndexPage = 24;
 /// A page reaches a terminal about this long after its version, so the reports kept reach back that much
 /// more.
 constexpr double kPageLagSeconds = 1;
-/// A portfolio waits for the unluckiest of its stripes, which loses about this many times the usual share.
-constexpr double kWorstStripeLoss = 3;
 
 bool market_fits(const AirSettings& settings, const AirLoad& load) {
   return std::reduce(load.disk_bytes.begin(), load.disk_bytes.end()) <
@@ -98,12 +93,12 @@ HistoryPlan plan_history(double cap, bool fits, const AirLoad& load, double& nee
 /// size over its weight. Keys and prices never turn slower than the rest.
 void turn_disks(double air, const ByDisk<double>& bytes, double quick_weight, AirPlan& plan) {
   const double quick = std::max(bytes[kQuickDisk], 1.0);
-  const double rest = std::max(bytes[kFlatDisk] + bytes[kLiveDisk] + bytes[kRowDisk], 1.0);
+  const double rest = std::max(bytes[kFlatDisk] + bytes[kRowDisk], 1.0);
   const double ratio = std::min(std::sqrt(quick / (quick_weight * rest)), 1.0);
   const double shortest = seconds(kShortestPeriod);
   const double quick_period = std::max((quick + rest * ratio) / air, shortest);
   const double rest_period = std::max(rest / (air - quick / quick_period), quick_period);
-  const ByDisk<double> periods{quick_period, rest_period, rest_period, rest_period};
+  const ByDisk<double> periods{quick_period, rest_period, rest_period};
   for (std::size_t disk = 0; disk < kDiskCount; ++disk) {
     plan.periods[disk] = from_seconds(periods[disk]);
     plan.disk_air[disk] = std::max(bytes[disk], 1.0) / periods[disk];
@@ -142,8 +137,7 @@ Outlook outlook_for(const AirSettings& settings, const AirLoad& load, const AirP
   const double flat_span = flat.span_in(room - quick.bytes(quick_span));
   Outlook outlook{
       .room_for_pages = std::max(room - quick.report_bytes(quick_span) - flat.report_bytes(flat_span), 0.0),
-      .headroom = room - quick.bytes(quick.period) - flat.bytes(flat.period) - load.disk_bytes[kLiveDisk] -
-                  load.disk_bytes[kRowDisk],
+      .headroom = room - quick.bytes(quick.period) - flat.bytes(flat.period) - load.disk_bytes[kRowDisk],
       .price_wait = from_seconds(quick.period - quick_span)};
   outlook.record_wait = outlook.price_wait;
   if (load.disk_bytes[kFlatDisk] > 0)
@@ -151,20 +145,6 @@ Outlook outlook_for(const AirSettings& settings, const AirLoad& load, const AirP
   if (load.disk_bytes[kRowDisk] > 0) outlook.record_wait = plan.periods[kRowDisk];
   outlook.price_start = plan.periods[kQuickDisk] + from_seconds(kPageLagSeconds);
   outlook.record_start = std::ranges::max(plan.periods) + from_seconds(kPageLagSeconds);
-  if (load.disk_bytes[kLiveDisk] <= 0) return outlook;
-
-  // Symbols get the memory that the pages leave, and each one that is lost takes the time of another.
-  const KeptPages live = kept(kLiveDisk, load.live_section);
-  const bool has_prices = load.live_section == kFirstSection;
-  const double span =
-      live.span_in(room - quick.air * quick_span - flat.air * flat_span -
-                   (has_prices ? flat.report_bytes(flat_span) : quick.report_bytes(quick_span)));
-  const Duration listening = from_seconds(live.period * (1 + kWorstStripeLoss * settings.design_loss));
-  outlook.record_wait = std::max(load.disk_bytes[kRowDisk] > 0 ? outlook.record_wait : outlook.price_wait,
-                                 listening - from_seconds(span));
-  outlook.record_start = listening + from_seconds(kPageLagSeconds);
-  if (has_prices)
-    std::tie(outlook.price_wait, outlook.price_start) = std::tie(outlook.record_wait, outlook.record_start);
   return outlook;
 }
 
@@ -191,10 +171,7 @@ AirPlan plan_air(const AirSettings& settings, const AirLoad& load) {
     turn_disks(std::max(load.free - others, load.free / 8), load.disk_bytes, quick_weight, plan);
     plan.outlook = outlook_for(settings, load, plan);
   };
-  const double beside_live_code =
-      load.live_section == kFirstSection ? kWeightOfKeysAlone : kQuickDiskWeightBesideLiveCode;
-  const double beside_pages = load.links_come_first ? kWeightOfKeysAlone : kQuickDiskWeight;
-  turn(load.disk_bytes[kLiveDisk] > 0 ? beside_live_code : beside_pages);
+  turn(load.links_come_first ? kWeightOfKeysAlone : kQuickDiskWeight);
   const double spare =
       plan.outlook.headroom / (kAmpleHeadroom * static_cast<double>(settings.terminal_cache_bytes));
   if (spare > 0)

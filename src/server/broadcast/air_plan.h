@@ -14,8 +14,6 @@ namespace kestrel::broadcast {
 enum Disk : std::uint8_t {
   kQuickDisk,  ///< Keys and the first group.
   kFlatDisk,   ///< The other groups.
-  kLiveDisk,   ///< Groups in the live code. Its bytes and period are those of the part of a turn that
-               ///< suffices.
   kRowDisk,    ///< Groups that publishers rewrite whole, which air as rows. It turns with the flat disk.
   kDiskCount
 };
@@ -27,7 +25,6 @@ struct AirLoad {
   double link = 1;
   double free = 1;  ///< What reports and their repair leave of the link.
   ByDisk<double> disk_bytes{};
-  Section live_section = kOtherSection;
   bool links_come_first = false;  ///< The first group holds other records' keys, and no prices.
   std::size_t pages = 0;          ///< Counted once for each group.
   BySection<double> reports{};

@@ -18,9 +18,6 @@ struct TerminalKind {
   std::size_t cache_bytes = 0;
 };
 
-/// Only tests and the lab override the planner.
-enum class LiveCodeUse : std::uint8_t { kByData, kNever, kAlways };
-
 struct AirSettings {
   /// Makes packets smaller on a slow link. No second may pass the rate, so the pacer gives up two packets of
   /// each.
@@ -53,8 +50,6 @@ struct AirSettings {
 
   std::map<std::string, std::uint64_t, std::less<>> channel_caps;  ///< In bits a second, by name.
   std::vector<TerminalKind> terminal_kinds;
-
-  LiveCodeUse live_code = LiveCodeUse::kByData;
 
   std::uint8_t channel = 0;  ///< The number that every packet bears, under the signature.
 };

@@ -14,11 +14,11 @@ void write_wait(Writer& out, Duration wait) {
   out.varint(std::min<std::uint64_t>(wait / kWaitUnit, UINT32_MAX));
 }
 
-Bookmark::Turn read_turn(Reader& in, PageNumber most) {
-  Bookmark::Turn turn{in.bounded<PageNumber>(most)};
+Bookmark::Turn read_turn(Reader& in) {
+  Bookmark::Turn turn{in.bounded<PageNumber>(kMaxPages)};
   for (TurnMeter::Wait& wait : turn.waits) {
     wait.length = read_wait(in);
-    if (const auto page = in.bounded<PageNumber>(most); page != 0) wait.page = page - 1;
+    if (const auto page = in.bounded<PageNumber>(kMaxPages); page != 0) wait.page = page - 1;
   }
   return turn;
 }
@@ -35,16 +35,14 @@ void write_turn(Writer& out, const Bookmark::Turn& turn) {
 
 Bookmark Bookmark::read(ByteView bytes) {
   Bookmark bookmark;
-  auto& [quick, flat, live] = bookmark.turns;
+  auto& [quick, flat] = bookmark.turns;
   Reader in(bytes);
   if (in.done() || in.fixed<std::uint8_t>() != kForm) return bookmark;
-  quick = read_turn(in, kMaxPages);
-  flat = read_turn(in, kMaxPages);
+  quick = read_turn(in);
+  flat = read_turn(in);
   bookmark.old_values = in.varint();
   bookmark.row_wait = read_wait(in);
-  if (in.done()) return bookmark;
-  bookmark.table = in.fixed<std::uint32_t>();
-  live = read_turn(in, UINT32_MAX);
+  // Releases up to 0.6.0 may go on with the place of their live code.
   return bookmark;
 }
 
@@ -56,16 +54,13 @@ Bookmark Bookmark::without_waits() const {
 }
 
 Bytes Bookmark::write() const {
-  const auto& [quick, flat, live] = turns;
+  const auto& [quick, flat] = turns;
   Bytes bytes{kForm};
   Writer out(bytes);
   write_turn(out, quick);
   write_turn(out, flat);
   out.varint(old_values);
   write_wait(out, row_wait);
-  if (table == 0) return bytes;
-  out.fixed(table);
-  write_turn(out, live);
   return bytes;
 }
 

@@ -23,8 +23,7 @@ struct Bookmark {
   /// since.
   [[nodiscard]] Bookmark without_waits() const;
 
-  std::array<Turn, 3> turns;  ///< Of the quick disk, the flat disk and the live code, whose pages are steps.
-  std::uint32_t table = 0;    ///< The name of the live code's.
+  std::array<Turn, 2> turns;  ///< Of the quick disk and the flat disk.
   Version old_values = 0;     ///< Those of the versions up to this one have aired.
   Duration row_wait{};        ///< The longest that a record which airs as a row has waited on air.
 };

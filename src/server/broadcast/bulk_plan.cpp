@@ -20,8 +20,6 @@ constexpr double kMostCachesNear = 1.5;
 constexpr double kNearLossMargin = 0.23;
 /// Rows take so long to turn that their reads cannot spare the air, and terminals must add up all their sums.
 constexpr double kRowsLossMargin = 0.078;
-/// The live code needs no sums, so it bears whatever the manifests do.
-constexpr double kSymbolLossMargin = 0.29;
 /// In a gust of updates, a terminal with room for the market recodes each busy page a few seconds after it
 /// aired.
 constexpr Duration kWindowInGust = std::chrono::seconds(1);
@@ -44,10 +42,7 @@ BulkPlan plan_streams(const AirSettings& settings, std::span<const wire::DiskPla
   const std::size_t copied = copied_window_bytes(settings.terminal_cache_bytes) * 2 / 3;
   double market = 1;
   for (const wire::DiskPlan& disk : disks) market += static_cast<double>(disk.bytes);
-  // Beside the live code, terminals keep every page.
-  const bool has_live_code =
-      std::ranges::count(disks, wire::DiskPlan::Kind::kLive, &wire::DiskPlan::kind) > 0;
-  const double fit = has_live_code ? 1 : std::pow(std::min(room_for_pages / market, 1.0), 2);
+  const double fit = std::pow(std::min(room_for_pages / market, 1.0), 2);
   const double loss = settings.design_loss + std::lerp(kLossMargin.first, kLossMargin.second, fit);
   wire::ByBulkStream<StreamPlan> plans;
   const double caches = market / static_cast<double>(settings.terminal_cache_bytes);
@@ -77,7 +72,7 @@ BulkPlan plan_streams(const AirSettings& settings, std::span<const wire::DiskPla
         std::clamp(static_cast<std::size_t>(kept * kShareOfKeptPages), copied, wire::kMostStreamWindowBytes);
     if (plans[stream].window_bytes > copied) plans[stream].terminal_share = kShareForLentRows;
   }
-  return {plans, settings.design_loss + kSymbolLossMargin, settings.terminal_cache_bytes};
+  return {plans, settings.terminal_cache_bytes};
 }
 
 std::uint8_t sum_spacing(double loss, std::size_t rows_in_class) {

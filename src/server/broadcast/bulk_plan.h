@@ -18,7 +18,6 @@ struct StreamPlan {
 
 struct BulkPlan {
   wire::ByBulkStream<StreamPlan> streams;
-  double symbol_loss = 0;  ///< What the manifests are to bear while the live code airs.
   std::size_t terminal_cache_bytes = 0;
 };
 

@@ -20,15 +20,12 @@ constexpr double kStreamMemoryBytes = 4e6;
 void BulkStreams::plan(double packets_per_second, const BulkPlan& plan, const BlockMaker& maker) {
   plan_ = plan;
   row_bytes_ = maker.row_bytes();
-  const double loss = recent_bytes_[wire::kLiveStream] > kStreamMemoryBytes / 100 ? plan.symbol_loss : 0;
-  run_.plan(packets_per_second, std::max(loss, plan.streams[wire::kQuickStream].loss),
-            plan.terminal_cache_bytes, maker);
+  run_.plan(packets_per_second, plan.streams[wire::kQuickStream].loss, plan.terminal_cache_bytes, maker);
   packet_efficiency_ = static_cast<double>(row_bytes_ - sizeof(wire::FirstFrame)) /
                        (static_cast<double>(maker.packet_bytes()) + run_.overhead_bytes());
 }
 
 double BulkStreams::sums_per_row(std::size_t stream) const {
-  if (stream == wire::kLiveStream) return 0;
   return streams_.empty() ? plan_.streams[stream].loss : streams_[stream].sums_per_row();
 }
 
@@ -55,19 +52,13 @@ std::size_t BulkStreams::terminal_bytes() const {
 
 bool BulkStreams::take_from_streams(BlockMaker& maker, Instant now) {
   const auto source = std::ranges::find_if(streams_, &StreamSource::has_packet);
-  if (source == streams_.end() && symbols_.empty()) return false;
-  const auto stream =
-      source == streams_.end() ? wire::kLiveStream : static_cast<wire::BulkStream>(source - streams_.begin());
+  if (source == streams_.end()) return false;
+  const auto stream = static_cast<wire::BulkStream>(source - streams_.begin());
   run_.make_room(stream);
   if (run_.is_full()) seal_run(maker, now);
   for (std::size_t each = 0; run_.empty() && each < streams_.size(); ++each)
     streams_[each].begin_run(plan_.streams[each], now);
   waiting_since_ = waiting_since_.value_or(now);
-  if (stream == wire::kLiveStream) {
-    run_.add(stream, {std::move(symbols_.front())}, std::nullopt, maker);
-    symbols_.pop_front();
-    return true;
-  }
   const wire::BulkWindow window = source->window();
   BulkPacket packet = source->next();
   for (auto& pages = pages_in_streams_[stream]; !pages.empty() && pages.front().first < source->next_row();
@@ -83,11 +74,6 @@ void BulkStreams::add(Bytes frame, const BlockMaker& maker) {
   const auto bytes = static_cast<double>(frame.size());
   for (double& recent : recent_bytes_) recent *= 1 - bytes / kStreamMemoryBytes;
   recent_bytes_[stream] += bytes;
-  if (stream == wire::kLiveStream) {
-    // One that was made before packets became smaller cannot air.
-    if (frame.size() <= maker.row_bytes()) symbols_.push_back(std::move(frame));
-    return;
-  }
   if (streams_[stream].add(frame)) row_begun_[stream] = run_.made();
   if (const std::optional<wire::PageFrame> page = wire::as_page(frame);
       page && page->end_slot == kSlotsPerPage)
@@ -159,7 +145,6 @@ void BulkStreams::clear() {
   run_.clear();
   sealed_.clear();
   waiting_since_.reset();
-  symbols_.clear();
 }
 
 }  // namespace kestrel::broadcast

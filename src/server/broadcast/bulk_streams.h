@@ -56,7 +56,6 @@ class BulkStreams {
   wire::ByBulkStream<std::int64_t> row_begun_{};
   wire::ByBulkStream<double> recent_bytes_{};
   std::optional<Instant> waiting_since_;  ///< The oldest frame that is in no sealed run.
-  std::deque<Bytes> symbols_;
   using Page = std::pair<GroupIndex, PageNumber>;
   /// By the number of the row in which each ends, and once that is in a run by its packet's.
   wire::ByBulkStream<std::deque<std::pair<std::uint64_t, Page>>> pages_in_streams_;

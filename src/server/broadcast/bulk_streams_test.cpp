@@ -440,28 +440,6 @@ TEST_F(Bulk, ForgedRowsAndSumsChangeNothing) {
   EXPECT_EQ(missing(100), 0);
 }
 
-TEST_F(Bulk, AirsEachSymbolInAPacketOfItsOwnThatHeavyLossLeavesVouchedFor) {
-  rate = 3000;
-  Bytes symbol;
-  wire::write_frame(symbol, wire::SymbolFrame{Bytes(maker.row_bytes() - 3)});
-  std::size_t came = 0;
-  std::size_t given = 0;
-  for (int packets = 0; packets < 90'000; ++packets, now += from_seconds(1 / rate)) {
-    if (packets % 1000 == 0) streams.plan(rate, plan_streams(settings, disks, 0), maker);
-    const Bytes packet = streams
-                             .take_packet(
-                                 maker, [&](Bytes& frame) { return !(frame = symbol).empty(); }, now)
-                             .value();
-    if (packets > 2000 && chance(0.3)) continue;
-    came += flow_of(packet) == wire::Flow::kBulk ? 1 : 0;
-    receiver.receive(packet, now, [&](const wire::Block& block) {
-      given += std::ranges::equal(block.payload, symbol) ? 1 : 0;
-    });
-  }
-  EXPECT_GT(given, came * 94 / 100);
-  EXPECT_GT(streams.efficiency(), 0.94);
-}
-
 TEST_F(Bulk, SkipsAStreamThatIsNotWantedAndTakesItUpAgain) {
   bool wants_keys = false;
   receiver = {kFeed, wire::public_key_of(kRoot), 0, {.recall = recall, .wants = [&](wire::BulkStream stream) {

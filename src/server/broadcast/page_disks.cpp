@@ -14,14 +14,12 @@ constexpr Duration kLeastWork = std::chrono::milliseconds(25);
 /// About the most that a slow link has on their way, where that is more than a sector of the disk.
 constexpr PageNumber kPagesInFlight = 4;
 
-constexpr std::array kTurningDisks{kQuickDisk, kFlatDisk, kLiveDisk};
+constexpr std::array kTurningDisks{kQuickDisk, kFlatDisk};
 
 }  // namespace
 
 void PageDisks::committed(const Layout& layout, const Changes& changes) {
   rows_.committed(layout, changes);
-  table_choice_.committed(layout, changes);
-  if (live_) live_->committed(changes);
   for (const RangeChange& change : changes.range_changes) {
     if (change.kind == RangeChange::Kind::kResized) continue;
     // The closed pages after it are now timed by another page, which the disk may just have passed.
@@ -29,61 +27,25 @@ void PageDisks::committed(const Layout& layout, const Changes& changes) {
     for (PageNumber ahead = 0; ahead < pages; ++ahead) {
       const PageNumber page = (change.page + ahead) % pages;
       if (ahead > 0 && store_.peek(page) != nullptr) break;
-      for (const Disk disk : {kQuickDisk, kFlatDisk}) turning_[disk].meter.forget(page, clock_.at_most());
+      for (const Disk disk : kTurningDisks) turning_[disk].meter.forget(page, clock_.at_most());
     }
   }
 }
 
 void PageDisks::overheard(const wire::Frame& frame, std::size_t frame_bytes) {
-  if (const auto* rows = std::get_if<wire::RowsFrame>(&frame)) {
-    rows_.overheard(*rows);
-    if (live_) live_->note(*rows);
-  }
-  if (const auto* layout = std::get_if<wire::TableFrame>(&frame)) adopt_table(*layout);
-  const auto* beacon = std::get_if<wire::BeaconFrame>(&frame);
-  if (beacon != nullptr && live_ && beacon->live_groups() == 0) change_table(nullptr);
+  if (const auto* rows = std::get_if<wire::RowsFrame>(&frame)) rows_.overheard(*rows);
   if (const auto* page = std::get_if<wire::PageFrame>(&frame)) sizes_.measure(*page, frame_bytes);
-}
-
-void PageDisks::adopt_table(const wire::TableFrame& frame) {
-  if (live_ && std::ranges::equal(live_->table().bytes(), frame.bytes)) return;
-  auto table = std::make_shared<const live_code::Table>(frame.bytes);
-  // Its spilled records need their groups' models.
-  if (table->suits(Layout(store_.schema())) &&
-      std::cmp_less_equal(std::bit_width(table->groups()), models_.count()))
-    change_table(std::move(table));
-}
-
-void PageDisks::change_table(TablePointer table) {
-  live_.reset();
-  if (table) live_.emplace(store_, models_, std::move(table));
-  turning_[kLiveDisk] = {};
-  turning_[kLiveDisk].meter.start({}, clock_.at_most());
-  if (!swept_disks_.empty()) begin_sweep();
-}
-
-PageNumber PageDisks::length_of(Disk disk) const {
-  if (disk != kLiveDisk) return store_.page_count();
-  return live_ ? live_->steps() : 0;
 }
 
 Disk PageDisks::disk_of(GroupIndex group) const {
   if (rows_.carries(group)) return kRowDisk;
-  if (live_ && (live_->table().groups() & only(group)) != 0) return kLiveDisk;
   return group <= kFirstGroup || group == mark_group_ ? kQuickDisk : kFlatDisk;
 }
 
-ByDisk<double> PageDisks::take_stock(Duration elapsed, const AirSettings& settings, bool sending) {
-  table_choice_.settle(elapsed);
+ByDisk<double> PageDisks::take_stock(Duration elapsed, const AirSettings& settings) {
   rows_.settle(elapsed);
   mark_group_ = added_mark_group(store_.schema());
   group_bytes_ = sizes_.by_group();
-  if (sending) {
-    const TableChoice::Market market{group_bytes_,
-                                     rows_.wanted_whole() | (mark_group_ ? only(*mark_group_) : 0)};
-    if (const auto table = table_choice_.review(settings, market, live_ ? &*live_ : nullptr))
-      change_table(*table);
-  }
   disk_bytes_ = {};
   for (std::size_t index = 0; index < group_bytes_.size(); ++index) {
     const auto group = static_cast<GroupIndex>(index);
@@ -92,9 +54,8 @@ ByDisk<double> PageDisks::take_stock(Duration elapsed, const AirSettings& settin
                            static_cast<double>(settings.terminal_cache_bytes));
     disk_bytes_[disk_of(group)] += group_bytes_[group] * share.value_or(1);
   }
-  disk_bytes_[kLiveDisk] = live_ ? live_->bytes() : 0;
   if (!swept_disks_.empty() && swept_disks_ != disks_by_group()) begin_sweep();
-  for (const Disk disk : {kQuickDisk, kFlatDisk}) {
+  for (const Disk disk : kTurningDisks) {
     std::erase_if(turning_[disk].slices, [&](const auto& slice) { return disk_of(slice.first) != disk; });
     // No turn is under way until the first page has left, which on a slow channel is seconds after its model.
     turning_[disk].meter.forget(std::nullopt, clock_.at_most());
@@ -117,10 +78,8 @@ void PageDisks::follow(const AirPlan& plan) {
 
 void PageDisks::start(const Bookmark& bookmark, Instant now) {
   rows_.start(bookmark.row_wait);
-  if (bookmark.table != 0 && !live_) table_choice_.inherit();
-  const bool has_its_table = live_ && live_->table().name() == bookmark.table;
   for (const Disk disk : kTurningDisks) {
-    const Bookmark::Turn turn = disk != kLiveDisk || has_its_table ? bookmark.turns[disk] : Bookmark::Turn();
+    const Bookmark::Turn& turn = bookmark.turns[disk];
     turning_[disk].cursor.start(turn.page, now);
     turning_[disk].meter.start(turn.waits, clock_.at_most());
     turning_[disk].slices.clear();
@@ -133,7 +92,7 @@ void PageDisks::start(const Bookmark& bookmark, Instant now) {
 
 TurnMeter PageDisks::meter_without_next_pages(Disk disk) const {
   const Turning& turning = turning_[disk];
-  const PageNumber pages = std::max<PageNumber>(length_of(disk), 1);
+  const PageNumber pages = std::max<PageNumber>(store_.page_count(), 1);
   TurnMeter meter = turning.meter;
   meter.forget_run(turning.unsent, pages / TurnMeter::kSectors + kPagesInFlight, pages, clock_.at_most());
   return meter;
@@ -151,7 +110,6 @@ void PageDisks::retract_since(Instant time) {
 
 void PageDisks::mark(Bookmark& bookmark, Instant unsure_from) const {
   bookmark.row_wait = rows_.longest_wait();
-  bookmark.table = live_ ? live_->table().name() : 0;
   // The place is where the monitors have got to, so a successor cannot tell which pages are about to leave.
   for (const Disk disk : kTurningDisks)
     bookmark.turns[disk] = {turning_[disk].cursor.page_at(unsure_from),
@@ -159,7 +117,7 @@ void PageDisks::mark(Bookmark& bookmark, Instant unsure_from) const {
 }
 
 bool PageDisks::is_due(Disk disk, Instant now) const {
-  if (disk_bytes_[disk] <= 0 || (disk == kLiveDisk && !live_)) return false;
+  if (disk_bytes_[disk] <= 0) return false;
   return disk == kRowDisk || !turning_[disk].slices.empty() ||
          !turning_[disk].cursor.has_aired_within(kShortestPeriod, now);
 }
@@ -211,22 +169,6 @@ FrameWork PageDisks::next_slices(Disk disk, Instant now, std::size_t frame_bytes
   return {std::move(code), bytes};
 }
 
-FrameWork PageDisks::next_symbols(Instant now, std::size_t frame_bytes) {
-  auto& [cursor, meter, sweep, slices, unsent, lap] = turning_[kLiveDisk];
-  LiveDisk& live = live_.value();
-  const std::uint32_t first = cursor.page();
-  const std::uint32_t count =
-      std::min(live.steps_in(air_[kLiveDisk] * seconds(kLeastWork)), live.steps() - first);
-  for (std::uint32_t step = first; step < first + count; ++step) {
-    sweep.cut(step);
-    sweep.given(step, now);
-    meter.aired(step, live.steps(), clock_.on_leaving());
-    cursor.advance(live.steps(), now);
-  }
-  unsent = cursor.page();
-  return live.take(first, count, air_[kLiveDisk], frame_bytes, now);
-}
-
 FrameWork PageDisks::next_rows(Instant now, std::size_t frame_bytes) {
   const GroupIndex group = rows_.most_overdue();
   const double row_bytes = group_bytes_[group] / static_cast<double>(store_.record_count() + 1);
@@ -241,16 +183,14 @@ FrameWork PageDisks::next_rows(Instant now, std::size_t frame_bytes) {
 
 std::optional<FrameWork> PageDisks::next(Instant now, std::size_t frame_bytes) {
   std::optional<Disk> next;
-  for (const Disk disk : {kQuickDisk, kFlatDisk, kLiveDisk, kRowDisk}) {
+  for (const Disk disk : {kQuickDisk, kFlatDisk, kRowDisk}) {
     if (is_due(disk, now) && (!next || served_[disk] < served_[*next])) next = disk;
   }
   if (!next) return std::nullopt;
   // A disk that had nothing to air does not make up for that later.
   const double level = served_[*next];
   for (double& served : served_) served = std::max(served - level, 0.0);
-  FrameWork work = *next == kRowDisk    ? next_rows(now, frame_bytes)
-                   : *next == kLiveDisk ? next_symbols(now, frame_bytes)
-                                        : next_slices(*next, now, frame_bytes);
+  FrameWork work = *next == kRowDisk ? next_rows(now, frame_bytes) : next_slices(*next, now, frame_bytes);
   served_[*next] += work.expected_bytes / air_[*next];
   return work;
 }
@@ -258,8 +198,6 @@ std::optional<FrameWork> PageDisks::next(Instant now, std::size_t frame_bytes) {
 void PageDisks::coded(ByteView frame) {
   Reader in(frame);
   const std::optional<wire::Frame> parsed = wire::read_frame(in);
-  if (const auto* rows = std::get_if<wire::RowsFrame>(&parsed.value()); rows != nullptr && live_)
-    live_->note(*rows);
   const auto* page = std::get_if<wire::PageFrame>(&parsed.value());
   if (page == nullptr) return;
   sizes_.measure(*page, frame.size());
@@ -268,7 +206,7 @@ void PageDisks::coded(ByteView frame) {
 
 void PageDisks::sent(GroupIndex group, PageNumber page) {
   const Disk disk = disk_of(group);
-  if (disk == kRowDisk || disk == kLiveDisk) return;
+  if (disk == kRowDisk) return;
   TurnMeter& meter = turning_[disk].meter;
   const PageNumber pages = store_.page_count();
   meter.aired(page, pages, clock_.at_most());
@@ -295,7 +233,7 @@ std::vector<Disk> PageDisks::disks_by_group() const {
 
 void PageDisks::begin_sweep() {
   swept_disks_ = disks_by_group();
-  for (const Disk disk : kTurningDisks) turning_[disk].sweep.begin(length_of(disk));
+  for (const Disk disk : kTurningDisks) turning_[disk].sweep.begin(store_.page_count());
   sweep_began_ = clock_.at_most();
   rows_swept_since_ = rows_.latest_airing();
   rows_swept_by_ = Instant::max();
@@ -307,7 +245,7 @@ bool PageDisks::swept(Instant unsure_from, Instant now) {
   if (clock_.on_air() - sweep_began_ <= kMinCycle) return false;
   return std::ranges::all_of(swept_disks_, [&](Disk disk) {
     return disk == kRowDisk ? rows_swept_by_ < unsure_from
-                            : turning_[disk].sweep.ended_before(unsure_from, length_of(disk));
+                            : turning_[disk].sweep.ended_before(unsure_from, store_.page_count());
   });
 }
 
@@ -317,14 +255,12 @@ std::vector<wire::DiskPlan> PageDisks::describe() const {
     const auto group = static_cast<GroupIndex>(index);
     const Disk disk = disk_of(group);
     using enum wire::DiskPlan::Kind;
-    const auto kind = ByDisk<wire::DiskPlan::Kind>{kPages, kPages, kLive, kRows}[disk];
-    const Duration period =
-        disk == kLiveDisk ? from_seconds(seconds(periods_[disk]) * live_.value().stretch()) : periods_[disk];
     auto plan = std::ranges::find_if(disks, [&](const wire::DiskPlan& other) {
       GroupSet groups = other.groups & groups_of(kOtherSection);
       return groups != 0 && disk_of(take_lowest(groups)) == disk;
     });
-    if (plan == disks.end()) plan = disks.insert(plan, {.kind = kind, .period = period});
+    if (plan == disks.end())
+      plan = disks.insert(plan, {.kind = disk == kRowDisk ? kRows : kPages, .period = periods_[disk]});
     plan->groups |= only(group);
     plan->bytes += static_cast<std::uint64_t>(group_bytes_[group]);
   }
@@ -337,10 +273,8 @@ Duration PageDisks::last_turn() const {
 
 Duration PageDisks::cycle() const {
   Duration cycle = rows_.longest_wait();
-  for (const Disk disk : kTurningDisks) {
-    if (disk != kLiveDisk || live_)
-      cycle = std::max(cycle, turning_[disk].meter.longest_wait(clock_.on_air()));
-  }
+  for (const Disk disk : kTurningDisks)
+    cycle = std::max(cycle, turning_[disk].meter.longest_wait(clock_.on_air()));
   return cycle;
 }
 

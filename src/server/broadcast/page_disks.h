@@ -7,10 +7,10 @@
 #include "server/broadcast/frame_work.h"
 #include "server/broadcast/known_codings.h"
 #include "server/broadcast/on_air_clock.h"
+#include "server/broadcast/page_frames.h"
 #include "server/broadcast/page_sizes.h"
 #include "server/broadcast/row_disks.h"
 #include "server/broadcast/sweep.h"
-#include "server/broadcast/table_choice.h"
 
 namespace kestrel::broadcast {
 
@@ -25,11 +25,8 @@ class PageDisks {
   void committed(const Layout& layout, const Changes& changes);
   void overheard(const wire::Frame& frame, std::size_t frame_bytes);
 
-  /// Adds up the groups, decides which disk each airs on, and gives what one turn of each disk carries. A
-  /// standby takes the live code's table from what it overhears.
-  ByDisk<double> take_stock(Duration elapsed, const AirSettings& settings, bool sending);
-  /// Null unless the live code airs.
-  [[nodiscard]] const live_code::Table* table() const { return live_ ? &live_->table() : nullptr; }
+  /// Adds up the groups, decides which disk each airs on, and gives what one turn of each disk carries.
+  ByDisk<double> take_stock(Duration elapsed, const AirSettings& settings);
   /// As of the last such call.
   [[nodiscard]] const std::vector<double>& group_bytes() const { return group_bytes_; }
   void follow(const AirPlan& plan);
@@ -78,16 +75,11 @@ class PageDisks {
 
   [[nodiscard]] Disk disk_of(GroupIndex group) const;
   [[nodiscard]] std::vector<Disk> disks_by_group() const;
-  /// How many pages a turn has, or steps of the live code.
-  [[nodiscard]] PageNumber length_of(Disk disk) const;
-  void change_table(TablePointer table);
-  void adopt_table(const wire::TableFrame& frame);
   [[nodiscard]] bool is_due(Disk disk, Instant now) const;
   /// Counts no wait for the pages that may leave between a bookmark and the loss of its sender.
   [[nodiscard]] TurnMeter meter_without_next_pages(Disk disk) const;
   void cut_page(Disk disk, std::size_t frame_bytes);
   [[nodiscard]] FrameWork next_slices(Disk disk, Instant now, std::size_t frame_bytes);
-  [[nodiscard]] FrameWork next_symbols(Instant now, std::size_t frame_bytes);
   [[nodiscard]] FrameWork next_rows(Instant now, std::size_t frame_bytes);
 
   const store::Store& store_;
@@ -96,8 +88,6 @@ class PageDisks {
   PageSizes sizes_;
   KnownCodings known_;
   RowDisks rows_;
-  TableChoice table_choice_{store_};
-  std::optional<LiveDisk> live_;
   std::array<Turning, kRowDisk> turning_;
 
   std::vector<Disk> swept_disks_;  ///< By group. The sweep starts again if one moves.

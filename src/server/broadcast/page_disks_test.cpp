@@ -16,7 +16,7 @@ class Disks : public testing::Test {
  public:
   Disks() {
     models.maintain(now, true, {}, 10'000, 1'000'000);
-    disks.take_stock(1s, {.terminal_cache_bytes = 1'000'000}, false);
+    disks.take_stock(1s, {.terminal_cache_bytes = 1'000'000});
     disks.start({}, now);
   }
 
@@ -61,18 +61,18 @@ TEST_F(Disks, OneThatHadNextToNoAirWaitsNoLongerThanATurnForIt) {
 
 TEST_F(Disks, CountNoWaitBeforeTheFirstPageHasLeft) {
   for (int second = 0; second < 10; ++second) clock.tick(now += 1s, 1s);
-  disks.take_stock(1s, {.terminal_cache_bytes = 1'000'000}, true);
+  disks.take_stock(1s, {.terminal_cache_bytes = 1'000'000});
   EXPECT_EQ(disks.cycle(), 0s);
 }
 
 TEST_F(Disks, AGroupThatGoesOverToRowsLeavesNoSlicesOnItsDisk) {
-  disks.follow({.disk_air = {10, 10, 10, 10}, .periods = {1s, 1s, 1s, 10'000s}});
+  disks.follow({.disk_air = {10, 10, 10}, .periods = {1s, 1s, 10'000s}});
   for (int works = 0; slices_in(kFirstGroup, 1) == 0; ++works) ASSERT_LT(works, 1000);
   disks.committed(
       Layout(store.schema()),
       commit(store,
              {{Command::Kind::kSet, numbered_key(1), {{kBid, std::int64_t{7}}, {kAsk, std::int64_t{8}}}}}));
-  disks.take_stock(1s, {.terminal_cache_bytes = 1}, false);
+  disks.take_stock(1s, {.terminal_cache_bytes = 1});
   EXPECT_EQ(slices_in(kFirstGroup, 1000), 0);
 }
 
@@ -87,6 +87,16 @@ TEST_F(Disks, ASuccessorCountsNoWaitForThePagesThatItsBookmarkHadNextInTurn) {
   // The last sender may have aired four more, so the fifth has waited longest for certain.
   EXPECT_LE(seconds(disks.cycle()), pages - 5);
   EXPECT_GE(seconds(disks.cycle()), pages - 5 - pages / 4);
+}
+
+TEST(Bookmark, OpensWithThePlaceOfTheLiveCodeThatAnEarlierReleaseAdded) {
+  Bookmark bookmark{.old_values = 77};
+  bookmark.turns[kFlatDisk].page = 9;
+  Bytes bytes = bookmark.write();
+  Writer out(bytes);
+  out.fixed(std::uint32_t{0xfeed});
+  for (std::size_t number = 0; number <= 2 * TurnMeter::kSectors; ++number) out.varint(kMaxPages + 1);
+  EXPECT_EQ(Bookmark::read(bytes).write(), bookmark.write());
 }
 
 TEST_F(Disks, TakeoversInARowShortenTheCycleNoMoreThanOneDoes) {

@@ -55,9 +55,6 @@ constexpr double kMostOfLeastWindow = 4e6;
 constexpr double kLeastWindowOfFastLink = 0.4;  ///< In seconds of the link, where that is more.
 /// Of the ring, the rest is for the equations.
 constexpr double kWindowsShareOfRing = 0.9;
-/// Beside the live code, a terminal keeps the reports since its oldest symbol, in a gust too. A window that
-/// reached further back would take the symbols' memory.
-constexpr double kWindowsShareOfRingBesideLiveCode = 0.7;
 /// What any terminal needs besides, for models and what is arriving. It drops a window that leaves no room
 /// for that, and can then mend nothing.
 constexpr std::size_t kWorkingBytes = 150'000;
@@ -94,12 +91,10 @@ double usual_window_bytes(const AirSettings& settings, const RepairLoad& load) {
   const std::size_t cache = settings.terminal_cache_bytes;
   const double most_of_least = std::max(kMostOfLeastWindow, load.link * kLeastWindowOfFastLink);
   const double kept =
-      std::min(static_cast<double>(cache) / (load.link * (load.live_groups != 0 ? 1 : kKeptShareOfLink)),
-               seconds(settings.repair_window));
+      std::min(static_cast<double>(cache) / (load.link * kKeptShareOfLink), seconds(settings.repair_window));
   const double ring = std::max(lasting_wait(load) > settings.repair_window ? total(load.lasting) * kept : 0,
                                std::min(total(load.lasting) * kLeastWindowSeconds, most_of_least));
-  const double share = load.live_groups != 0 ? kWindowsShareOfRingBesideLiveCode : kWindowsShareOfRing;
-  const double most = std::min(share * static_cast<double>(most_ring_bytes(cache)),
+  const double most = std::min(kWindowsShareOfRing * static_cast<double>(most_ring_bytes(cache)),
                                static_cast<double>(most_ring_bytes(cache - std::min(cache, kWorkingBytes))));
   return std::max(static_cast<double>(most_repair_window_bytes(cache)), std::min(ring, most));
 }
@@ -118,9 +113,7 @@ BySection<double> window_bytes(const AirSettings& settings, const RepairLoad& lo
       bytes[kFirstSection],
       std::min(load.lasting[kFirstSection] * seconds(settings.repair_window), usual * kFirstWindowShare));
   const bool gusts = std::max(total(load.reports), total(load.latest)) > total(load.lasting) * kLossGust;
-  const double ring =
-      kWindowsShareOfRingBesideLiveCode * static_cast<double>(most_ring_bytes(settings.terminal_cache_bytes));
-  const double most = gusts ? std::max(usual * kMostWindowGrowth, load.live_groups != 0 ? ring : 0) : usual;
+  const double most = gusts ? usual * kMostWindowGrowth : usual;
   const double cut = std::min(most / (total(bytes) + 1), 1.0);
   BySection<double> wanted{};
   for (const Section section : kSections) {
@@ -131,9 +124,6 @@ BySection<double> window_bytes(const AirSettings& settings, const RepairLoad& lo
   const BySection<double> given = divide(left, wanted);
   for (const Section section : kSections)
     bytes[section] += given[section] + (left - total(given)) / kSections.size();
-  for (const Section section : kSections) {
-    if ((load.live_groups & groups_of(section)) != 0) bytes[section] += std::max(most - total(bytes), 0.0);
-  }
   return bytes;
 }
 
@@ -227,7 +217,6 @@ BySection<RepairPlan> plan_repair(const AirSettings& settings, const RepairLoad&
                       static_cast<std::size_t>(std::min(memory[section], kMostWindowBytes)), air[section],
                       load.interval};
   }
-  plans[kFirstSection].is_lean = (load.live_groups & groups_of(kFirstSection)) != 0;
   return plans;
 }
 

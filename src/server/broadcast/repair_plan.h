@@ -20,7 +20,6 @@ struct RepairLoad {
   double usual_reports = INFINITY;  ///< Both sections' rate over the last minutes.
   BySection<double>
       latest{};  ///< Their rate over a fraction of a second. A window must grow as soon as a gust begins.
-  GroupSet live_groups = 0;
 };
 
 /// Repair shrinks as reports grow, and as first reads come to need the air, but never stops. Once reports

@@ -24,8 +24,6 @@ constexpr double kFastestShrinking = 0.12;
 /// Short sums take the rows of this span, but no more than so many.
 constexpr Duration kShortSpan = std::chrono::milliseconds(200);
 constexpr std::uint64_t kMostShortRows = 256;
-/// A lean plan airs one in so many.
-constexpr std::size_t kLeanShortSumsDivisor = 2;
 
 }  // namespace
 
@@ -81,13 +79,6 @@ std::size_t RepairSource::advance(const RepairPlan& plan, Instant now, wire::Str
 
 wire::RepairWindow RepairSource::window() const {
   return {window_.first_row, std::max(window_.end, window_.first_row * buffer_.row_bytes()), window_.classes};
-}
-
-std::size_t RepairSource::short_sums(const RepairPlan& plan, std::size_t usual) {
-  if (!plan.is_lean) return usual;
-  const std::size_t due = short_sums_saved_ + usual;
-  short_sums_saved_ = due % kLeanShortSumsDivisor;
-  return due / kLeanShortSumsDivisor;
 }
 
 std::uint64_t RepairSource::short_from(wire::StreamOffset from) const {

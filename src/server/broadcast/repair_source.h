@@ -12,9 +12,6 @@ struct RepairPlan {
   std::size_t window_bytes = 0;  ///< Terminals have to hold the window, so it is bounded by this too.
   double bytes_per_second = 0;
   Duration interval{};  ///< Between blocks.
-  /// Every first read waits for the live code, so air counts for more than a moment's delay. Long sums then
-  /// mend much of the usual loss.
-  bool is_lean = false;
 };
 
 class RepairSource {
@@ -28,8 +25,6 @@ class RepairSource {
   std::size_t advance(const RepairPlan& plan, Instant now, wire::StreamOffset kept_from = UINT64_MAX,
                       std::size_t most = SIZE_MAX);
   [[nodiscard]] wire::RepairWindow window() const;
-  /// How many of a block's usual short sums are to air.
-  std::size_t short_sums(const RepairPlan& plan, std::size_t usual);
   /// The first row of the short sums, which take the last few blocks, back to this offset at least.
   [[nodiscard]] std::uint64_t short_from(wire::StreamOffset from) const;
   [[nodiscard]] Bytes sum(const repair::RowSum& rows) const { return repair::sum_rows(buffer_, rows); }
@@ -44,7 +39,6 @@ class RepairSource {
   wire::RepairWindow window_;
   double most_bytes_ = 0;  ///< Of the window.
   std::size_t made_ = 0;
-  std::size_t short_sums_saved_ = 0;
   double credit_ = 0;  ///< In packets.
   Instant credited_;
 };

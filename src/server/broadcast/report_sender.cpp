@@ -194,9 +194,8 @@ void ReportSender::write_repair(Instant now, const ReportPace& pace, Draft& draf
     const std::size_t rows = draft.row_counts[section];
     // The last rows of all get one more sum, as if others had followed them.
     const bool follows_rows = std::exchange(last_row_counts_[section], rows) > 0;
-    const std::size_t usual =
+    short_sums[section] =
         maker_.short_sums(rows == 0 && follows_rows ? 1 : rows, next_.section == section && next_.at > 0);
-    short_sums[section] = source.short_sums(pace.repair[section], usual);
     long_sums[section] =
         source.advance(pace.repair[section], now, rows > 0 ? block_starts_[section] : UINT64_MAX, most_long);
     frame.windows[section] = source.window();
@@ -242,8 +241,7 @@ void ReportSender::seal_block(Instant now, const ReportPace& pace, const BeaconW
   if (block_ends_.size() > kMostBlockEnds) block_ends_.erase(block_ends_.begin());
   write_repair(now, pace, draft);
   const bool chained = now - std::exchange(sealed_, now) < kLongestChainedInterval;
-  const std::size_t at_stake = pace.repair[kFirstSection].is_lean ? 0 : air_of(draft.rows);
-  auto [seals, spares] = maker_.seal(draft.payload, with_certificate, chained, at_stake);
+  auto [seals, spares] = maker_.seal(draft.payload, with_certificate, chained, air_of(draft.rows));
   const std::size_t air = air_of(seals) + air_of(spares) + air_of(draft.rows) + air_of(draft.short_sums);
   const Duration hold = std::min(
       from_seconds(static_cast<double>(air - draft.report_bytes) / pace.overhead_rate), kLongestHold);

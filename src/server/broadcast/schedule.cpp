@@ -94,11 +94,7 @@ void Schedule::replan(Instant now, const AirSettings& settings, AirLoad load, bo
                        settings.terminal_cache_bytes))
     uses_[kModels].due = now - kMostLag;
 
-  load.disk_bytes = disks_.take_stock(elapsed, settings, sending);
-  if (const live_code::Table* table = disks_.table()) {
-    load.live_section = table->section();
-    if (std::exchange(announced_table_, table->name()) != table->name()) uses_[kModels].due = now - kMostLag;
-  }
+  load.disk_bytes = disks_.take_stock(elapsed, settings);
   load.links_come_first = links_come_first(store_);
   load.pages = store_.page_count() * models_.count();
   for (const Section section : kSections) {
@@ -205,12 +201,6 @@ Duration Schedule::write_models() {
     bytes += static_cast<double>(frame.size());
     ready(kModels, std::move(frame));
   }
-  if (const live_code::Table* table = disks_.table()) {
-    Bytes frame;
-    wire::write_frame(frame, wire::TableFrame{table->bytes()});
-    bytes += static_cast<double>(frame.size());
-    ready(kModels, std::move(frame));
-  }
   // Hot prices are of no use without their models, which air as often if that costs little.
   const Duration wanted = std::max(hot_.price_period().value_or(model_period_),
                                    from_seconds(bytes / (plan_.models * kCheapModelsShare)));
@@ -244,14 +234,7 @@ Duration Schedule::write_history(Use use, Instant now, std::size_t target_bytes)
                       (repeats ? plan_.history.repeat_air : plan_.history.air));
 }
 
-report_codec::Forms Schedule::report_forms() const {
-  report_codec::Forms forms{.whole = disks_.wanted_whole()};
-  if (disks_.table() == nullptr) return forms;
-  for (const live_code::Cell& cell : disks_.table()->packing().cells()) {
-    if (cell.alphabet) forms.alphabets.emplace(cell.field, *cell.alphabet);
-  }
-  return forms;
-}
+report_codec::Forms Schedule::report_forms() const { return {.whole = disks_.wanted_whole()}; }
 
 void Schedule::describe(wire::BeaconFrame& beacon) const {
   beacon.cycle = cycle_;

@@ -102,7 +102,6 @@ class Schedule {
   double free_air_ = 1;
 
   std::size_t window_cursor_ = 0;
-  live_code::TableName announced_table_ = 0;
 };
 
 }  // namespace kestrel::broadcast

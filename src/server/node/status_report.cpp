@@ -21,7 +21,7 @@ Json disks_json(const broadcast::AirStatus& air) {
     for (GroupSet groups = disk.groups; groups != 0;) {
       const GroupIndex group = take_lowest(groups);
       const Duration wait = group <= kFirstGroup ? air.outlook.price_wait : air.outlook.record_wait;
-      disks.push_back({{"kind", disk.kind == wire::DiskPlan::Kind::kLive ? "live" : "pages"},
+      disks.push_back({{"kind", "pages"},
                        {"group", group},
                        {"first_page", 0},
                        {"end_page", air.page_count},

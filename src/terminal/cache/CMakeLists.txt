@@ -1,1 +1,1 @@
-kestrel_part(cache LINKS kestrel_types kestrel_live_code kestrel_page_codec kestrel_repair kestrel_report_codec TEST_LINKS kestrel_broadcast)
+kestrel_part(cache LINKS kestrel_types kestrel_page_codec kestrel_repair kestrel_report_codec TEST_LINKS kestrel_broadcast)

@@ -139,11 +139,6 @@ Version CachePolicy::oldest_hold(Section section, Version from) const {
   return oldest;
 }
 
-void CachePolicy::hold_for_symbols(Section section, Version version) {
-  symbols_from_.fill(kNever);
-  symbols_from_[section] = version;
-}
-
 Version CachePolicy::spare_through(Section section, Keep keep) const {
   const ReportRing& ring = rings_[section];
   if (keep == Keep::kNothing) return ring.head();
@@ -151,7 +146,7 @@ Version CachePolicy::spare_through(Section section, Keep keep) const {
   const Version through = ring.head() - std::min(ring.head(), lag);
   if (keep == Keep::kForPagesInFlight) return through;
   if (keep == Keep::kForSnapshots) return std::min(through, oldest_hold(section));
-  return std::min({through, oldest_hold(section), symbols_from_[section], ring.last_before_window()});
+  return std::min({through, oldest_hold(section), ring.last_before_window()});
 }
 
 bool CachePolicy::has_old_values(Section section, Version since) const {
@@ -272,16 +267,6 @@ void CachePolicy::drop_spare_old_values() {
   old_values_.drop_through(holds_.empty() ? rings_[kFirstSection].head() : std::ranges::min(holds_));
 }
 
-void CachePolicy::renew_solved_pages() {
-  for (const Section section : kSections) {
-    const GroupSet groups = disks_.live_groups() & groups_of(section) & layout_.all_groups();
-    const Version target = std::min(rings_[section].head(), oldest_page_hold(section));
-    const Version before = target - std::min(target, disks_.versions_in(disks_.cycle() / 2));
-    if (groups != 0 && before > rings_[section].start() && recoder_.has_room())
-      recoder_.start(groups, before, target);
-  }
-}
-
 void CachePolicy::weigh_own_market() {
   GroupSet groups = 0;
   std::size_t bytes = 0;
@@ -291,11 +276,10 @@ void CachePolicy::weigh_own_market() {
     groups |= only(group);
     bytes += disks_.plan(group).bytes;
   }
-  // Pages grow between two weighings, and those from the live code need room in which to be solved.
-  const double margin = disks_.live_groups() != 0 ? 2 : 1.125;
+  constexpr double kMargin = 1.125;  // Pages grow between two weighings.
   for (const OwnMarket::Claim claim : {OwnMarket::Claim::kKept, OwnMarket::Claim::kRead}) {
     claimed_bytes_[static_cast<std::size_t>(claim)] =
-        share_of(own_market_.bytes_with(claim, groups, bytes / disks_.open_pages()), margin);
+        share_of(own_market_.bytes_with(claim, groups, bytes / disks_.open_pages()), kMargin);
   }
 }
 
@@ -315,7 +299,6 @@ void CachePolicy::tidy(std::size_t bytes, Instant now) {
       std::min(rings_[kFirstSection].tail(), holds_.empty() ? kNever : std::ranges::min(holds_)));
   if (recoding_.shortfall(recoding_room(), layout_.all_groups()) > 0) drop_spare_old_values();
   if (recoder_.has_room() && !short_of_time_) recoding_.start(recoder_, recoding_room());
-  if (!short_of_time_) renew_solved_pages();
   if (share_ < cache_bytes_ && now - weighed_ >= kOwnMarketInterval) {
     weighed_ = now;
     weigh_own_market();
@@ -392,14 +375,6 @@ void CachePolicy::give_up(Saving saving, std::size_t bytes, Instant now) {
       return;
     case Saving::kHoles:
       return close_holes(now);
-    case Saving::kUnairedPages:
-      return evict(disks_.live_groups(), OwnMarket::Claim::kNone, now);
-    case Saving::kSymbols:
-      for (const Section section : kSections) trim(section);
-      if ((disks_.live_groups() & only(kFirstGroup)) != 0) give_up_holds(kHoldShareOverKeys);
-      return;
-    case Saving::kStrands:
-      return give_up_holds(kHoldShareOverPrices);
     case Saving::kOtherPages:
       return evict(groups_of(kOtherSection) & ~with_prices_, now);
     case Saving::kFirstGroupPages:

@@ -48,8 +48,6 @@ class CachePolicy {
   /// Snapshots are open at these versions. They need the reports and the old values since, and would like the
   /// pages that they can read to stay as they are.
   void hold_for(std::vector<Version> versions) { holds_ = std::move(versions); }
-  /// The live code needs a section's whole reports after this version, and none of the other's.
-  void hold_for_symbols(Section section, Version version);
 
   /// No recoding starts while this is set.
   void set_short_of_time(bool is_short) { short_of_time_ = is_short; }
@@ -124,8 +122,6 @@ class CachePolicy {
   /// The same, of those with no better claim than this.
   void evict(GroupSet groups, OwnMarket::Claim claim, Instant now);
   [[nodiscard]] RecodingRoom recoding_room() const;
-  /// Recodes the old pages of the groups in the live code, which no airing will replace.
-  void renew_solved_pages();
   void weigh_own_market();
   void drop_spare_old_values();
   void give_up_old_pages(Section section);
@@ -156,7 +152,6 @@ class CachePolicy {
   std::vector<Version> holds_;
   BySection<Version> holds_from_{};      ///< Earlier ones have been given up for want of memory.
   BySection<Version> old_pages_from_{};  ///< Earlier ones hold the ring, but no pages.
-  BySection<Version> symbols_from_{kNever, kNever};
   std::set<PageNumber> protected_;
   GroupSet with_prices_ = 0;
   BySection<double> lag_{};  ///< In versions: how late pages have lately come.

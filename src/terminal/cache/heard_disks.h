@@ -20,7 +20,6 @@ class HeardDisks {
         groups_[take_lowest(groups)].plan = {disk.kind, disk.groups, disk.bytes / std::popcount(disk.groups),
                                              disk.period};
     }
-    live_groups_ = beacon.live_groups();
     planned_cache_bytes_ = beacon.cache_bytes;
     page_count_ = std::max<PageNumber>(beacon.page_count, 1);
     open_pages_ = std::max<PageNumber>(beacon.open_pages(), 1);
@@ -43,7 +42,6 @@ class HeardDisks {
 
   /// Its bytes are the group's equal share, and its period is zero until the group is on air.
   [[nodiscard]] const wire::DiskPlan& plan(GroupIndex group) const { return groups_[group].plan; }
-  [[nodiscard]] GroupSet live_groups() const { return live_groups_; }
   [[nodiscard]] PageNumber open_pages() const { return open_pages_; }
   /// The cache for which the feed sizes its repair windows.
   [[nodiscard]] std::uint64_t planned_cache_bytes() const { return planned_cache_bytes_; }
@@ -87,7 +85,6 @@ class HeardDisks {
   };
 
   std::array<Group, kMaxGroups> groups_;
-  GroupSet live_groups_ = 0;
   PageNumber page_count_ = 1;
   PageNumber open_pages_ = 1;
   std::uint64_t planned_cache_bytes_ = 0;

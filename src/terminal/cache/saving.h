@@ -17,17 +17,8 @@ enum class Saving : std::uint8_t {
   kHoles,
   /// Equations for lost pages, while an older copy of every page is held.
   kPageRepair,
-  /// Pages of the groups that have gone into the live code, but for those of the desk's own market.
-  kUnairedPages,
-  /// The live code's oldest symbols, and then what reads have taken from them past a share of the cache.
-  kSymbols,
   /// Pages of the groups after the first. Of every kind of page, those that air soonest go first.
   kOtherPages,
-  /// Kept records that the live code does not pack.
-  kSpilledRecords,
-  /// The reports of a long snapshot, and the rest of what reads have taken from symbols. They then wait for
-  /// their records' own rows.
-  kStrands,
   kFirstGroupPages,
   /// The oldest reports of a long first ring. Few of them touch the keys, so most pages of keys survive.
   kLongRing,

@@ -11,7 +11,6 @@ constexpr std::size_t kRetriedAtOnce = 256;
 }  // namespace
 
 void TrackedRecords::fetch(std::vector<ItemPlace> places) {
-  live_.hurry();
   std::ranges::sort(places);
   places.erase(std::unique(places.begin(), places.end()), places.end());
   std::vector<ItemCopy> copies = lookup_.copy_items(places);
@@ -63,7 +62,6 @@ void TrackedRecords::retry_some() {
 void TrackedRecords::catch_up() {
   retry_some();
   catch_up_keys();
-  live_.supply();
   if (!items_.catch_up()) retry();
 }
 
@@ -100,18 +98,7 @@ std::vector<ItemCopy> TrackedRecords::copy_rows(const wire::RowsFrame& frame,
   return copies;
 }
 
-void TrackedRecords::read_ahead(const wire::RowsFrame& frame) {
-  for (const wire::RowsFrame::Part& part : frame.parts) {
-    if (part.group >= layout_.group_count() || !reader_.knows(image_of(part).model)) continue;
-    for (ItemCopy& copy : copy_rows(frame, part, [&](RecordId id) {
-           return live_.wants_row({part.group, id});
-         }))
-      live_.keep_row(std::move(copy));
-  }
-}
-
 bool TrackedRecords::take(const wire::RowsFrame& frame) {
-  if (live_.table()) read_ahead(frame);
   const auto is_lacking = [&](RecordId id) { return items_.lacking_ids().contains(id); };
   const bool may_name_keys =
       keys_.any_unknown() && !frame.parts.empty() && frame.parts.front().group == kKeyGroup;

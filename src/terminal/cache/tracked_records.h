@@ -1,7 +1,7 @@
 // Gives tracked keys and items what they lack, from cached pages and from pages and rows as they pass.
 #pragma once
 
-#include "terminal/cache/live_table.h"
+#include "terminal/cache/page_lookup.h"
 #include "terminal/cache/tracked_keys.h"
 
 namespace kestrel::core {
@@ -17,14 +17,11 @@ class TrackedRecords {
         lookup_(lookup),
         rings_(rings),
         items_(layout, rings),
-        keys_(items_, rings[kFirstSection]),
-        live_(layout, rings, items_) {}
+        keys_(items_, rings[kFirstSection]) {}
 
   [[nodiscard]] TrackedKeys& keys() { return keys_; }
   [[nodiscard]] const TrackedKeys& keys() const { return keys_; }
   [[nodiscard]] TrackedItems& items() { return items_; }
-  [[nodiscard]] LiveTable& live() { return live_; }
-  [[nodiscard]] const LiveTable& live() const { return live_; }
 
   /// Copies what the cached pages have for these keys, which are in order, or for these items.
   void fetch(std::span<TrackedKeys::Entry* const> entries);
@@ -54,7 +51,6 @@ class TrackedRecords {
   [[nodiscard]] PageImage image_of(const wire::RowsFrame::Part& part);
   std::vector<ItemCopy> copy_rows(const wire::RowsFrame& frame, const wire::RowsFrame::Part& part,
                                   const std::function<bool(RecordId)>& wants);
-  void read_ahead(const wire::RowsFrame& frame);
 
   const Layout& layout_;
   PageReader& reader_;
@@ -62,7 +58,6 @@ class TrackedRecords {
   const BySection<ReportRing>& rings_;
   TrackedItems items_;
   TrackedKeys keys_;
-  LiveTable live_;
   Retry retry_;
 };
 

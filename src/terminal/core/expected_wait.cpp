@@ -15,6 +15,9 @@ constexpr double kWorstLoss = 0.99;
 constexpr double kMostTurns = 10;
 constexpr Duration kLongestWait = std::chrono::minutes(5);
 constexpr const char* kTooWeak = "the signal is too weak for reads to end";
+constexpr const char* kLiveCode =
+    "the servers air these fields in the live code, which only releases up to 0.6.0 can read: upgrade the "
+    "servers";
 
 /// What is still missing may be anywhere on its disk, and a few items stand for all.
 Duration longest_period(const Shortfall& shortfall, GroupSet groups, const wire::BeaconFrame& beacon) {
@@ -71,7 +74,10 @@ Pending describe_wait(const Read& read, const LocalCache& cache, const wire::Bea
                   .records_held = shortfall.records_held,
                   .records_wanted = shortfall.records_wanted,
                   .expected_wait = beacon.cycle / 2};
-  Duration period = longest_period(shortfall, read.choice() ? read.choice()->groups : ~GroupSet{0}, beacon);
+  const GroupSet groups = read.choice() ? read.choice()->groups : ~GroupSet{0};
+  if ((groups & beacon.live_groups()) != 0)
+    return {Condition::kUnknownFormat, kLiveCode, shortfall.records_held, shortfall.records_wanted};
+  Duration period = longest_period(shortfall, groups, beacon);
   CollectionPace& pace = read.pace();
   pace.note(std::max<std::size_t>(shortfall.records_wanted - shortfall.records_held, 1), beacon.latest);
   if (period == Duration::zero()) return pending;
@@ -91,8 +97,6 @@ Pending describe_wait(const Read& read, const LocalCache& cache, const wire::Bea
   } else if (!airings.empty()) {
     expected = *airings.rbegin() + pace.turns_left(loss.scattered) - pace.turns_left(0);
   }
-  if (!all_hot && !shortfall.keys_unknown)
-    expected = cache.live().turns_until(shortfall.sample).value_or(expected);
   pending.expected_wait = from_seconds(seconds(period) * expected);
   if (between_skips && *between_skips < period) {
     pending.condition = Condition::kWeakSignal;

@@ -1,7 +1,10 @@
 // What a read says of its wait is held against the wait that follows.
+#include "terminal/core/expected_wait.h"
+
 #include <gmock/gmock.h>
 
 #include "terminal/core/test_traffic.h"
+#include "terminal/reads/current_read.h"
 
 namespace kestrel::terminal_testing {
 namespace {
@@ -24,6 +27,22 @@ class ExpectedWait : public testing::Test {
   Rig rig{noisy_store(kRecords, 150), 1'500'000};
   core::Pending first;
 };
+
+TEST(LiveCodeOfAnOldServer, IsNamedToTheReadsOfItsFields) {
+  repair::ReportReceiver reports;
+  core::LocalCache cache(quote_schema(), reports, {.cache_bytes = 256'000});
+  const wire::BeaconFrame beacon{.disks = {{.kind = wire::DiskPlan::Kind::kLive, .groups = only(kNames)}}};
+  const auto wait_for = [&](const char* field) {
+    core::CurrentRead read({.keys = {numbered_key(1)}, .fields = {{field}}});
+    read.work(cache);
+    const core::Pending pending = core::describe_wait(read, cache, beacon, {}, std::nullopt);
+    read.detach(&cache);
+    return pending;
+  };
+  EXPECT_EQ(wait_for("bid").condition, core::Condition::kCollecting);
+  EXPECT_EQ(wait_for("name").condition, core::Condition::kUnknownFormat);
+  EXPECT_THAT(wait_for("name").reason, testing::HasSubstr("upgrade the servers"));
+}
 
 TEST_F(ExpectedWait, IsAboutRightInClearSky) {
   rig.run(30s);

@@ -63,7 +63,7 @@ MemoryNeed HeardChannel::memory_need() const {
   if (cache == nullptr) return need;
   const std::size_t logs = cache->policy().memory_bytes() - cache->pages().memory_bytes();
   need.log_bytes = logs - std::min(logs, kLeastRoom + tuner_.held_bytes());
-  need.fixed_bytes -= cache->pages().page_bytes() + cache->live().queue_bytes() + need.log_bytes;
+  need.fixed_bytes -= cache->pages().page_bytes() + need.log_bytes;
   for (const Section section : kSections) {
     std::size_t held = 0;
     MemoryNeed::Pages& pages = need.pages[section];

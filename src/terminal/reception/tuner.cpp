@@ -184,8 +184,6 @@ void Tuner::take_frame(const wire::Frame& frame, const wire::Block& block) {
       words != nullptr && feed_.take_words(*words, words_parts_))
     take_deferred();
   if (const auto* window = std::get_if<wire::WindowFrame>(&frame)) cache_->take(*window);
-  if (const auto* table = std::get_if<wire::TableFrame>(&frame)) cache_->take(*table);
-  if (const auto* symbol = std::get_if<wire::SymbolFrame>(&frame)) cache_->take(*symbol);
   // Old values may name a field whose beacon was lost.
   const auto* history = std::get_if<wire::HistoryFrame>(&frame);
   if (history != nullptr && block.label.schema_version <= cache_->schema()->version) cache_->take(*history);

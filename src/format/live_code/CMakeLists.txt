@@ -1,1 +1,0 @@
-kestrel_part(live_code LINKS kestrel_wire)
