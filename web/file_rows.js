@@ -11,7 +11,7 @@ function rolesRow(columns, choices) {
 
 function fileRow(row, columns, review, asked, choices) {
   const question = asked.get(row.id) ?? { id: row.id, choices: review.line_choices, choice: choices[row.id] ?? row.is };
-  const symbol = row.cells[columns.findIndex(({ choice, assumed }) => (choice ?? assumed) === "symbol")]?.trim();
+  const symbol = row.cells[columns.findIndex(({ choice, assumed }) => /^(symbol$|key$|identifier )/.test(choice ?? assumed))]?.trim();
   const aliasId = row.alias_id;
   const aliased = symbol && aliasId;
   const alias = asked.get(aliasId) ?? { id: aliasId, choices: [], choice: choices[aliasId] };

@@ -14,6 +14,7 @@ const LABELS = {
   "skip below": "Skip all below",
   "count below": "Count all below",
   symbol: "Symbol",
+  key: "Symbol: the feed's key",
   quantity: "Quantity",
   subtract: "Subtract from the quantity",
   name: "Name",
@@ -39,7 +40,7 @@ const SHAPES = {
 };
 export const OTHER_CASH = "cash in another currency";
 
-const labelOf = (choice) => LABELS[choice] ?? choice.replace(/^cash/, "Cash").replace(/^owed/, "Cash owed,").replace(/^times/, "Quantity ×");
+const labelOf = (choice) => LABELS[choice] ?? choice.replace(/^identifier/, "Symbol: the feed's").replace(/^cash/, "Cash").replace(/^owed/, "Cash owed,").replace(/^times/, "Quantity ×");
 
 export const isOpen = ({ blocks }) => Boolean(blocks);
 

@@ -140,9 +140,11 @@ def test_the_python_package_values_under_a_portfolios_name(make_feed, tmp_path):
     code = json.loads(value("Symbol,Qty\nK0010,2\n", *options, "--json").stdout)["confirm"]
     assert value("Symbol,Qty\nK0010,2\n", *options, "--confirm", code).returncode == 0
     with Terminal(feed.terminal_config, state_folder=tmp_path / "own") as terminal:
-        named = terminal.portfolio("Symbol,Qty\nK0010,4\n", portfolio="Hedge").value()
-        assert not named.partial and named.totals == {"USD": -41}
-        assert terminal.portfolio("Symbol,Qty\nK0010,4\n").value().partial
+        later = "Symbol,Qty\nK0010,2\nK0002,2\n"
+        named = terminal.portfolio(later, portfolio="Hedge").value()
+        assert not named.partial and named.totals == {"USD": -16}
+        assert terminal.portfolio(later).value().partial
+        assert terminal.portfolio("Symbol,Qty\nK0010,4\n", portfolio="Hedge").value().partial
 
 
 def test_a_files_names_are_held_against_the_feeds_even_if_those_are_not_shown(make_feed, tmp_path):

@@ -85,16 +85,17 @@ std::vector<std::pair<std::string, Role>> steered_roles(const Draft& draft) {
   return roles;
 }
 
-std::map<std::size_t, Role> steered_columns(const Draft& draft, const Table& table) {
-  std::map<std::size_t, Role> chosen;
+std::map<std::size_t, Column> steered_columns(const Draft& draft, const Table& table) {
+  std::map<std::size_t, Column> chosen;
   for (const auto& [name, role] : steered_roles(draft)) {
-    if (const std::optional<std::size_t> column = column_called(table, name)) chosen[*column] = role;
+    if (const std::optional<std::size_t> column = column_called(table, name))
+      chosen[*column] = table.columns[*column].role == role ? table.columns[*column] : Column{.role = role};
   }
   return chosen;
 }
 
-std::map<std::size_t, Role> answered_columns(Draft& draft, std::size_t table) {
-  std::map<std::size_t, Role> chosen;
+std::map<std::size_t, Column> answered_columns(Draft& draft, std::size_t table) {
+  std::map<std::size_t, Column> chosen;
   for (std::size_t column = 0;
        column < draft.layout.tables[table].columns.size() && !draft.choices.answers.empty(); ++column) {
     if (const std::string* answer = draft.answer(draft.column_id(table, column)))
@@ -105,9 +106,10 @@ std::map<std::size_t, Role> answered_columns(Draft& draft, std::size_t table) {
 
 /// Gives the columns that were chosen.
 std::set<std::size_t> take_roles(const Draft& draft, Table& table,
-                                 const std::map<std::size_t, Role>& chosen) {
+                                 const std::map<std::size_t, Column>& chosen) {
   std::set<std::size_t> fixed;
-  for (const auto& [column, role] : chosen) {
+  for (const auto& [column, choice] : chosen) {
+    const Role role = choice.role;
     const bool is_single = role != Role::kListed && role != Role::kFree && role != Role::kSubtract &&
                            (role != Role::kQuantity || !draft.choices.quantity_column.empty());
     for (std::size_t other = 0; other < table.columns.size() && is_single; ++other) {
@@ -115,6 +117,7 @@ std::set<std::size_t> take_roles(const Draft& draft, Table& table,
       if (table.columns[other].role == role && !stays) table.columns[other] = {table.columns[other].header};
     }
     if (table.columns[column].role != role) table.columns[column] = {table.columns[column].header, role};
+    table.columns[column].means = choice.means;
     table.columns[column].open = false;
     fixed.insert(column);
   }

@@ -70,7 +70,8 @@ TEST(Portfolios, AWordThatWasCountedOnNoPositiveRowAsksAtItsFirst) {
       desk.confirm(start + "BBB,Leer," + quantity, answers);
       ASSERT_FALSE(desk.last.partial()) << quantity << choice;
       desk.file.portfolio = later_name;
-      EXPECT_EQ(desk.value(start + "KO,Leer,-1"), "40 USD");
+      const bool closes_short = desk.file.portfolio == "book" && std::string_view(choice) == "minus";
+      EXPECT_EQ(desk.value(start + "KO,Leer,-1"), closes_short ? "unconfirmed 40 USD" : "40 USD");
       EXPECT_EQ(desk.confirm(start + "KO,Leer,1"), "'Art:Leer' is still open") << quantity << choice;
       EXPECT_EQ(desk.confirm(start + "KO,Leer,1", {{"Art:Leer", "count"}}), "160 USD");
       EXPECT_EQ(desk.value(start + "T,Leer,1"), "120 USD");
@@ -99,6 +100,46 @@ TEST(Portfolios, AMinusOnANegativeRowNegatesNoLaterPositiveOne) {
   EXPECT_EQ(desk.confirm("Symbol,Qty / AAA,10 / BBB,2"), "'line 3' is still open");
 }
 
+TEST(Portfolios, AShortWithNoMarkIsAskedAboutAfterEachTradeInIt) {
+  Desk desk = named_desk();
+  ASSERT_EQ(desk.confirm("Symbol,Qty / AAA,30 / BBB,5", {{"line 3", "minus"}}), "200 USD");
+  EXPECT_EQ(desk.value("Symbol,Qty / AAA,40 / BBB,5"), "300 USD");
+  EXPECT_EQ(desk.confirm("Symbol,Qty / AAA,30 / BBB,7"), "'line 3' is still open");
+  EXPECT_EQ(desk.confirm("Symbol,Qty / AAA,30 / BBB,7", {{"line 3", "count"}}), "440 USD");
+  EXPECT_EQ(desk.value("Symbol,Qty / AAA,30 / BBB,5"), "400 USD");
+}
+
+TEST(Portfolios, AMinusEndsWithItsShort) {
+  for (const auto& [choice, total] : {std::pair("count", "400 USD"), {"minus", "200 USD"}}) {
+    Desk desk = named_desk();
+    const std::string both = "Symbol,Qty / AAA,30 / BBB,5";
+    ASSERT_EQ(desk.confirm(both, {{"line 3", "minus"}}), "200 USD");
+    EXPECT_EQ(desk.value("Symbol,Qty / AAA,30"), "unconfirmed 300 USD");
+    EXPECT_THAT(desk.last.portfolio->assumed, Contains("The short in 'BBB' is closed."));
+    EXPECT_EQ(desk.confirm("Symbol,Qty / AAA,30"), "300 USD");
+    EXPECT_EQ(desk.value("Symbol,Qty / AAA,31"), "310 USD");
+    EXPECT_EQ(desk.confirm(both), "'line 3' is still open");
+    EXPECT_EQ(desk.confirm(both, {{"line 3", choice}}), total);
+  }
+}
+
+TEST(Portfolios, ATitleIsAskedAboutAtTheFirstShareThatShowsItsChoice) {
+  const std::string start = "Symbol,Qty / AAA,10 / Margin / ";
+  for (const auto& [rows, answers] :
+       {std::pair("USD,50", Answers{{"line 3", "minus below"}, {"line 4", "cash USD"}}),
+        {"KO,-5", {{"line 3", "skip"}}}}) {
+    for (const auto& [choice, total, next] :
+         {std::tuple("minus below", "20 USD", "40 USD"), {"count below", "180 USD", "160 USD"}}) {
+      Desk desk = named_desk();
+      const std::string first = desk.confirm(start + rows, answers);
+      ASSERT_FALSE(desk.last.partial()) << first;
+      EXPECT_EQ(desk.confirm(start + "BBB,4"), "'line 3' is still open") << rows;
+      EXPECT_EQ(desk.confirm(start + "BBB,4", {{"line 3", choice}}), total) << rows;
+      EXPECT_EQ(desk.value(start + "T,3"), next) << rows;
+    }
+  }
+}
+
 TEST(Portfolios, CashOfOneSettlesNoneOfAnother) {
   Desk desk;
   const std::string dollars = "Instr,Pos / AAPL,100 / CASH,5000";
@@ -118,11 +159,11 @@ TEST(Portfolios, EachNameKeepsItsChoicesThroughTrades) {
     return desk;
   };
   const std::string today = "Symbol,Qty / AAA,30 / BBB,5 / CASH,7";
-  const std::string tomorrow = "Symbol,Qty / CASH,9 / KO,1 / BBB,6";
+  const std::string tomorrow = "Symbol,Qty / CASH,9 / KO,1 / BBB,5";
   ASSERT_EQ(as("Hedge").confirm(today, {{"line 3", "minus"}, {"line 4", "cash USD"}}), "207 USD");
   ASSERT_EQ(as("../Pensión").confirm(today, {{"line 3", "count"}, {"line 4", "cash EUR"}}), "400 USD; 7 EUR");
-  EXPECT_EQ(as("Hedge").value(tomorrow), "-51 USD");
-  EXPECT_EQ(as("../Pensión").value(tomorrow), "180 USD; 9 EUR");
+  EXPECT_EQ(as("Hedge").value(tomorrow), "-31 USD");
+  EXPECT_EQ(as("../Pensión").value(tomorrow), "160 USD; 9 EUR");
   for (const char* name : {"Hegde", ""}) {
     as(name).value(today);
     EXPECT_THAT(desk.open(), ElementsAre("line 3", "line 4")) << name;

@@ -135,6 +135,8 @@ class Describer {
   void ask_about_table(std::size_t table) {
     const std::vector<Column>& columns = draft_.layout.tables[table].columns;
     const bool holds_symbols = draft_.layout.tables[table].find(Role::kSymbol).has_value();
+    std::vector<std::string> choices(kRoleNames.begin(), kRoleNames.end());
+    choices.insert(choices.begin() + 1, draft_.market.meanings().begin(), draft_.market.meanings().end());
     std::vector<std::string> roles;
     for (std::size_t number = 0; number < columns.size(); ++number) {
       const Column& column = columns[number];
@@ -142,20 +144,20 @@ class Describer {
           table < draft_.base.tables.size() && number < draft_.base.tables[table].columns.size()
               ? &draft_.base.tables[table].columns[number]
               : nullptr;
-      const bool is_new = old == nullptr || old->role != column.role;
+      const bool is_new = old == nullptr || old->role_text() != column.role_text();
       add({.id = draft_.column_id(table, number),
            .kind = Question::Kind::kColumn,
            .table = table,
            .column = number,
            .text = column.header,
            .why = column.open ? "what this column holds may change the total" : "",
-           .choices = {kRoleNames.begin(), kRoleNames.end()},
-           .assumed = std::string(name_of(column.role)),
+           .choices = choices,
+           .assumed = column.role_text(),
            .open = column.open,
            .is_new = is_new});
       if (is_new && column.role != Role::kListed && holds_symbols)
         roles.push_back(
-            fmt::format("{} is {}", in_quotes(draft_.column_id(table, number)), name_of(column.role)));
+            fmt::format("{} is {}", in_quotes(draft_.column_id(table, number)), column.role_text()));
     }
     if (!roles.empty()) proposal_.assumed.push_back(fmt::format("Columns: {}.", fmt::join(roles, ", ")));
     if (!holds_symbols && table >= draft_.base.tables.size())

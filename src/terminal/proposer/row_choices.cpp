@@ -83,11 +83,6 @@ void set_own_choice(std::map<RowIdentity, Choice>& choices, const Reading& readi
   if (use.others_alike == 0) choices[use.group_key()] = choice;
 }
 
-/// It changes nothing in this row, so it says nothing of a later one that is positive.
-bool is_idle_minus(const RowReading& use, const Rule& rule) {
-  return rule.effect == Effect::kMinus && use.identity && !use.quantity.value().positive();
-}
-
 template <class Choice>
 void join_groups(std::map<RowIdentity, Choice>& choices, const Reading& reading) {
   std::map<RowIdentity, std::vector<Choice>> groups;
@@ -205,7 +200,8 @@ void join_choices_on_rows_alike(Draft& draft) {
   join_groups(draft.layout.row_aliases, *draft.reading);
   for (const RowReading& use : draft.reading->rows) {
     const auto own = use.has_own_rule ? draft.layout.rows.find(use.own_key()) : draft.layout.rows.end();
-    if (own != draft.layout.rows.end() && is_idle_minus(use, own->second))
+    // The file does not show this sign, so it cannot show whether a trade has turned it.
+    if (own != draft.layout.rows.end() && use.identity && own->second.effect == Effect::kMinus)
       draft.layout.rows.erase(use.group_key());
   }
 }

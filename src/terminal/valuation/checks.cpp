@@ -285,6 +285,9 @@ class Checker {
   }
 
   std::string doubt_of(const Line& line) {
+    const std::string& means = line.holding.means;
+    if (means.starts_with(kMeansIdentifier) && std::ranges::count(market_.meanings(), means) == 0)
+      return "the feed has no " + means;
     if (!line.quote.listed) return {};
     if (line.holding.multiplier &&
         (!line.holding.multiplier->positive() ||

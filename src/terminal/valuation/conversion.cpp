@@ -11,6 +11,7 @@ struct RateFactor {
   std::string name;
   Amount amount;
   bool divides = false;
+  bool is_pair = false;
 };
 using RateFactors = std::vector<RateFactor>;
 
@@ -35,7 +36,7 @@ class RateSearch {
     for (const bool inverse : {false, true}) {
       const std::string key = rules_.rate_key_for(inverse ? to : from, inverse ? from : to);
       const PairQuote quote = quote_of_(key);
-      if (quote.price) return RateFactor{key, *quote.price, inverse};
+      if (quote.price) return RateFactor{key, *quote.price, inverse, true};
       if (!quote.was_read) wanted_keys_.push_back(key);
     }
     return std::nullopt;
@@ -73,6 +74,7 @@ void work_out(const RateFactors& factors, Conversion& conversion) {
   for (const RateFactor& factor : factors) {
     (factor.divides ? divisor : dividend) *= factor.amount;
     method += (factor.divides ? " / " : " x ") + factor.name;
+    if (factor.is_pair) conversion.pairs.push_back(factor.name);
   }
   if (!factors.empty() && !factors.front().divides) method.erase(0, std::string_view("1 x ").size());
   const bool divides = std::ranges::any_of(factors, &RateFactor::divides);
@@ -98,6 +100,7 @@ Conversion find_conversion(const std::string& from, const std::string& to, const
   const std::string own_key = rules.rate_key_for(from, to);
   const PairQuote own = quotes(own_key);
   conversion.rate = own.price;
+  if (own.price) conversion.pairs = {own_key};
   // A feed that quotes the pair is asked for nothing else.
   if (!own.was_read) conversion.wanted_keys = {own_key};
   if (own.was_read && !own.price) {

@@ -16,6 +16,7 @@ struct Conversion {
   std::optional<Amount> rate;  ///< Without one, `from` is totalled apart.
   std::string problem;         ///< Why there is no rate.
   std::string method;          ///< How the rate was worked out and rounded, unless it is a pair's own price.
+  std::vector<std::string> pairs;        ///< The keys whose prices gave the rate.
   std::vector<std::string> wanted_keys;  ///< Pairs that might give a rate, and have yet to be read.
 };
 
@@ -24,6 +25,7 @@ struct PairQuote {
   bool was_read = false;
   std::optional<Amount> price;  ///< Above zero.
   std::string problem;          ///< Why there is none.
+  std::string unusual_status;
 };
 
 /// It prefers the pair itself, then its inverse, then the same for the currencies' major units, and last a

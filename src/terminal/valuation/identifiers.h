@@ -1,5 +1,5 @@
-// Finds the records of symbols that are not keys, in the fields that the feed's rule `identifiers` names. The
-// search and the prices are one request, so they have one version.
+// Finds the records of symbols that may not be keys, in the fields that the feed's rule `identifiers` names.
+// The search and the prices are one request, so they have one version.
 #pragma once
 
 #include "terminal/valuation/valuation.h"
@@ -12,6 +12,8 @@ class Identifiers {
   /// If there are any prefixes, only the keys under them are searched.
   Identifiers(std::vector<std::string> fields, std::vector<std::string> prefixes);
 
+  /// Takes what the holdings' symbols are declared to be. Says whether that has changed the request.
+  bool follow(const Portfolio& portfolio);
   /// The same keys and fields, with a search for the symbols that have turned out to need one.
   [[nodiscard]] Request widen(Request request) const;
   /// Makes an answer to that into one for its `keys` alone, in which each of the first `symbols` has the
@@ -27,12 +29,17 @@ class Identifiers {
     std::string problem;
   };
 
+  /// A cell that is no holding is looked up as an alias is.
+  [[nodiscard]] std::string_view meaning_of(std::string_view symbol) const;
+  /// Whether another record than the one with this key could be meant.
+  [[nodiscard]] bool needs_search(const Record& record) const;
   [[nodiscard]] bool is_within(std::string_view key) const;
   /// The first channel that could hold a match, and that the answer leaves out.
   [[nodiscard]] const Omission* first_omission(const Answer& answer) const;
 
   std::vector<std::string> fields_;
-  std::vector<std::string> prefixes_;  ///< In order.
+  std::vector<std::string> prefixes_;                         ///< In order.
+  std::map<std::string, std::string, std::less<>> meanings_;  ///< By symbol.
   std::map<std::string, Finding, std::less<>> sought_;
 };
 

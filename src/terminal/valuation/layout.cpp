@@ -50,10 +50,13 @@ Rule parse_rule(std::string_view text) {
                    "skip below, count below");
 }
 
-Role parse_role(std::string_view text) {
+Column parse_role(std::string_view text) {
+  if (text == kMeansKey || text.starts_with(kMeansIdentifier))
+    return {.role = Role::kSymbol, .means = std::string(text)};
   const auto* name = std::ranges::find(kRoleNames, text);
-  if (name != kRoleNames.end()) return static_cast<Role>(name - kRoleNames.begin());
-  throw InputError(fmt::format("{} is not one of: {}", in_quotes(text), fmt::join(kRoleNames, ", ")));
+  if (name != kRoleNames.end()) return {.role = static_cast<Role>(name - kRoleNames.begin())};
+  throw InputError(fmt::format("{} is not one of: {}, {}, {}FIELD", in_quotes(text),
+                               fmt::join(kRoleNames, ", "), kMeansKey, kMeansIdentifier));
 }
 
 std::optional<std::size_t> Table::find(Role role) const {

@@ -33,7 +33,7 @@ std::string toml_rule(const Rule& rule) { return toml_string(rule.open ? "?" : r
 std::string toml_column(const Column& column) {
   std::string text = "  { header = " + toml_string(column.header);
   if (column.role != Role::kListed || column.open)
-    text += ", is = " + toml_string(column.open ? "?" : name_of(column.role));
+    text += ", is = " + toml_string(column.open ? "?" : column.role_text());
   if (!column.currency.empty()) text += ", currency = " + toml_string(column.currency);
   if (column.per_dollar > 0) text += fmt::format(", per_dollar = {:.3g}", column.per_dollar);
   std::vector<std::string> values;
@@ -132,10 +132,10 @@ Table table_from(const toml::node& node) {
   for (const toml::node& item : list_at(with_only(&node, {"columns"}).get("columns"))) {
     const toml::table& column =
         with_only(&item, {"header", "is", "values", "currency", "per_dollar", "only_on"});
-    table.columns.push_back({text_at(column.get("header")),
-                             column.contains("is") ? choice_at(column.get("is"), parse_role) : Role::kListed,
-                             rules_at(column.get("values")), text_at(column.get("currency")),
-                             column["per_dollar"].value_or(0.0), false, text_sets_at(column.get("only_on"))});
+    const Column is = column.contains("is") ? choice_at(column.get("is"), parse_role) : Column();
+    table.columns.push_back({text_at(column.get("header")), is.role, rules_at(column.get("values")),
+                             text_at(column.get("currency")), column["per_dollar"].value_or(0.0), false,
+                             text_sets_at(column.get("only_on")), is.means});
   }
   return table;
 }
@@ -163,6 +163,7 @@ std::string to_toml(const Layout& layout) {
     text += fmt::format("repeated_tables = {}\n", layout.repeated_tables->open ? "\"?\"" : "true");
   if (!layout.required.empty()) text += "required = " + toml_list(layout.required) + "\n";
   if (!layout.signs.empty()) text += "signs = " + toml_list(layout.signs) + "\n";
+  if (!layout.untried.empty()) text += "untried = " + toml_list(layout.untried) + "\n";
   if (!layout.overrules.empty()) text += "overrules = " + toml_list(layout.overrules) + "\n";
   for (const Table& table : layout.tables) {
     text += "\n[[tables]]\ncolumns = [\n";
@@ -191,8 +192,8 @@ Layout parse_layout(std::string_view toml) try {
     throw InputError(
         fmt::format("this release reads layouts with format = {} or {}", kOwnerlessFormat, kLayoutFormat));
   with_only(&file, {"format", "portfolio", "decimal_mark", "separator", "mark_is_firm", "repeats",
-                    "repeated_tables", "required", "signs", "overrules", "tables", "rows", "lines", "aliases",
-                    "sums", "asks", "known"});
+                    "repeated_tables", "required", "signs", "untried", "overrules", "tables", "rows", "lines",
+                    "aliases", "sums", "asks", "known"});
   Layout layout{.portfolio = text_at(file.get("portfolio")),
                 .lines = rules_at(file.get("lines")),
                 .asks = text_sets_at(file.get("asks")),
@@ -201,6 +202,7 @@ Layout parse_layout(std::string_view toml) try {
                 .mark_is_firm = node_as<toml::value<bool>>(file.get("mark_is_firm"), "true or false").get(),
                 .required = folded_texts_at(file.get("required")),
                 .signs = folded_texts_at(file.get("signs")),
+                .untried = folded_texts_at(file.get("untried")),
                 .sums = text_sets_at(file.get("sums")),
                 .overrules = folded_texts_at(file.get("overrules"))};
   if (node_as<toml::value<bool>>(file.get("repeats"), "true or false").get()) layout.repeats.emplace();

@@ -1,6 +1,13 @@
 #include "terminal/valuation/market.h"
 
+#include "terminal/valuation/layout.h"
+
 namespace kestrel::valuation {
+
+Market::Market(bool has_names, const std::vector<std::string>& identifiers) : has_names_(has_names) {
+  if (!identifiers.empty()) meanings_.emplace_back(kMeansKey);
+  for (const std::string& field : identifiers) meanings_.push_back(std::string(kMeansIdentifier) + field);
+}
 
 const Quote& Market::find(const std::string& key, std::set<std::string>& misses) {
   static const Quote kUnknown;

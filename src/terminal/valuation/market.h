@@ -22,7 +22,10 @@ struct Quote {
 /// It notes what it was asked and did not know. Whoever owns it then fetches that, and asks again.
 class Market {
  public:
-  explicit Market(bool has_names = false) : has_names_(has_names) {}
+  explicit Market(bool has_names = false, const std::vector<std::string>& identifiers = {});
+
+  /// What a column of symbols can be said to be. None if the feed has no identifiers, so that all are keys.
+  [[nodiscard]] const std::vector<std::string>& meanings() const { return meanings_; }
 
   /// An unknown key is wanted, and is given as not listed meanwhile.
   const Quote& need(const std::string& key);
@@ -50,6 +53,7 @@ class Market {
   const Quote& find(const std::string& key, std::set<std::string>& misses);
 
   bool has_names_;
+  std::vector<std::string> meanings_;
   std::unordered_map<std::string, Quote> quotes_;
   std::set<std::string> wanted_;
   std::set<std::string> wished_;

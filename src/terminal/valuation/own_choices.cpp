@@ -166,6 +166,53 @@ struct Section {
   }
 };
 
+/// Calls `visit` with the index of each title that has a choice, that choice and its section.
+void for_each_title(const Layout& layout, const Reading& reading, const auto& visit) {
+  Section below;
+  for (std::size_t index = reading.rows.size(); index-- > 0;) {
+    const RowReading& use = reading.rows[index];
+    if (use.identity && below.has_title) below = {};
+    below = {below.has_title || use.is_title, below.has_rows || use.identity,
+             below.has_security || is_security(layout, use), below.shows_count || shows_count(layout, use)};
+    if (const Rule* rule = use.is_title ? rule_of(layout, use) : nullptr) visit(index, *rule, below);
+  }
+}
+
+/// How a layout lists it among the untried.
+std::string trial_of(const RowReading& title, const Rule& rule) {
+  return folded(title.own_key().wording + ": " + rule.text());
+}
+
+bool had_rule(const Layout& base, const RowReading& use, const Rule& rule) {
+  const Rule* old = rule_of(base, use);
+  return old != nullptr && *old == rule;
+}
+
+void note_untried_titles(Layout& layout, const Layout& base, const Reading& reading) {
+  std::set<std::string> tried;
+  for_each_title(layout, reading, [&](std::size_t index, const Rule& rule, const Section& below) {
+    const RowReading& use = reading.rows[index];
+    if (below.has_rows && below.shows(rule)) tried.insert(trial_of(use, rule));
+    if (!below.shows(rule) && !had_rule(base, use, rule)) layout.untried.insert(trial_of(use, rule));
+  });
+  for (const std::string& trial : tried) layout.untried.erase(trial);
+}
+
+/// The shorts that were chosen on this portfolio's rows, and whose symbols the file no longer has.
+std::vector<RowIdentity> closed_shorts(const Layout& layout, const Reading& reading) {
+  std::vector<RowIdentity> shorts;
+  for (const auto& [row, rule] : layout.rows) {
+    if (rule.effect == Effect::kMinus && !row.symbol.empty() && row.portfolio == reading.portfolio &&
+        row.quantity != kClosed)
+      shorts.push_back(row);
+  }
+  if (shorts.empty()) return shorts;
+  std::set<std::string_view> held;
+  for (const RowReading& use : reading.rows) held.insert(use.own_key().symbol);
+  std::erase_if(shorts, [&](const RowIdentity& row) { return held.contains(row.symbol); });
+  return shorts;
+}
+
 /// The titles that the portfolio kept for itself at an earlier confirmation.
 std::set<std::string> kept_titles(const Layout& base, const std::string& portfolio) {
   std::set<std::string> titles;
@@ -184,19 +231,13 @@ std::set<std::string> kept_titles(const Layout& base, const std::string& portfol
 std::set<std::string> unproven_titles(const Layout& layout, const Layout& base, const Sheet& sheet,
                                       const Reading& reading, const Market& market) {
   std::set<std::string> unproven = kept_titles(base, reading.portfolio);
-  Section below;
-  for (std::size_t index = reading.rows.size(); index-- > 0;) {
+  for_each_title(layout, reading, [&](std::size_t index, const Rule& rule, const Section& below) {
     const RowReading& use = reading.rows[index];
-    if (use.identity && below.has_title) below = {};
-    below = {below.has_title || use.is_title, below.has_rows || use.identity,
-             below.has_security || is_security(layout, use), below.shows_count || shows_count(layout, use)};
-    const Rule* rule = use.is_title ? rule_of(layout, use) : nullptr;
-    if (rule == nullptr) continue;
-    if (const Rule* old = rule_of(base, use); old != nullptr && *old == *rule) continue;
+    if (had_rule(base, use, rule)) return;
     const auto symbols = use.place.table ? layout.tables[*use.place.table].find(Role::kSymbol) : std::nullopt;
-    if (market.lists(std::string(sheet.rows[index].cell(symbols))) || !below.shows(*rule))
+    if (market.lists(std::string(sheet.rows[index].cell(symbols))) || !below.shows(rule))
       unproven.insert(use.has_own_rule ? use.own_key().wording : use.line_key);
-  }
+  });
   return unproven;
 }
 
@@ -241,6 +282,12 @@ void mark_own_choices(Layout& layout, const Layout& base, const Sheet& sheet, co
     for (std::size_t number = 0; number < layout.tables[table].columns.size(); ++number)
       bind_values(layout, base, sheet, reading, table, number);
   }
+  note_untried_titles(layout, base, reading);
+  for (RowIdentity row : closed_shorts(layout, reading)) {
+    layout.rows.erase(row);
+    row.quantity = kClosed;
+    layout.rows[row] = {Effect::kMinus};
+  }
   forget_owner(layout.asks, reading.portfolio);
   mark(layout, base, reading.portfolio);
   for (const std::string& title : unproven_titles(layout, base, sheet, reading, market))
@@ -279,11 +326,26 @@ void drop_outgrown_values(Layout& layout, const Sheet& sheet, const std::string&
   }
 }
 
+void tell_of_outgrown_choices(const Layout& layout, const Sheet& sheet, Reading& reading) {
+  for (const RowIdentity& row : closed_shorts(layout, reading))
+    reading.news.push_back(
+        {News::Kind::kMissingLine, 0, "The short in " + in_quotes(row.symbol) + " is closed."});
+  if (layout.untried.empty()) return;
+  for_each_title(layout, reading, [&](std::size_t index, const Rule& rule, const Section& below) {
+    if (below.has_rows && below.shows(rule) && layout.untried.contains(trial_of(reading.rows[index], rule)))
+      reading.news.push_back(
+          {News::Kind::kChangedRow, index,
+           fmt::format("Line {}: the choice on this title was made over other kinds of rows.",
+                       sheet.rows[index].line)});
+  });
+}
+
 Layout shared_part(Layout layout) {
   std::set<std::string> chosen_symbols;
   for (const auto& [row, rule] : layout.rows) chosen_symbols.insert(row.symbol);
   layout.portfolio.clear();
   layout.row_aliases.clear();
+  layout.untried.clear();
   std::erase_if(layout.aliases,
                 [&](const auto& alias) { return layout.asks.contains(alias_subject(alias.first)); });
   std::erase_if(layout.lines, [&](const auto& line) { return layout.asks.contains(line.first); });
@@ -336,8 +398,8 @@ std::string differences(const Layout& own, const Layout& shared) {
       const Column* ours = counterpart(own, table, number);
       if (ours == nullptr) continue;
       const std::string header = theirs.header.empty() ? fmt::format("column {}", number + 1) : theirs.header;
-      if (ours->role != theirs.role)
-        found.push_back(fmt::format("{} is {}", in_quotes(header), name_of(theirs.role)));
+      if (ours->role_text() != theirs.role_text())
+        found.push_back(fmt::format("{} is {}", in_quotes(header), theirs.role_text()));
       for (const auto& [value, rule] : theirs.values) {
         if (ours->values.contains(value) && !is_declared(ours->values, value, rule))
           found.push_back(

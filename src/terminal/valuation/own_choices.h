@@ -28,6 +28,10 @@ void disown_choices(Layout& layout);
 /// that the portfolio is asked again.
 void drop_outgrown_values(Layout& layout, const Sheet& sheet, const std::string& portfolio);
 
+/// Tells of each short that was chosen on a row and has left the file, and of each title whose choice now
+/// meets the first row that shows what it does.
+void tell_of_outgrown_choices(const Layout& layout, const Sheet& sheet, Reading& reading);
+
 /// What holds for every portfolio.
 Layout shared_part(Layout layout);
 /// The same for a portfolio's layout that was just confirmed, with what others had added to `earlier`.

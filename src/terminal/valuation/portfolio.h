@@ -5,6 +5,9 @@
 
 namespace kestrel::valuation {
 
+/// An alias is a key if the feed has that key, and otherwise any identifier.
+inline constexpr std::string_view kMeansAlias = "alias";
+
 struct Holding {
   enum class Kind : std::uint8_t {
     kInstrument,  ///< `key` is looked up in the feed.
@@ -20,6 +23,7 @@ struct Holding {
   std::string key;
   std::optional<Amount> multiplier;  ///< The file's, for a feed that has none.
   std::string doubt;                 ///< Why it is not to be valued, if it is not.
+  std::string means;                 ///< What `key` is: as its column says, or kMeansAlias.
 
   bool operator==(const Holding&) const = default;
 };

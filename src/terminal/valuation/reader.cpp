@@ -12,6 +12,7 @@
 #include "base/record/text.h"
 #include "terminal/valuation/cells.h"
 #include "terminal/valuation/checks.h"
+#include "terminal/valuation/own_choices.h"
 
 namespace kestrel::valuation {
 namespace {
@@ -494,6 +495,8 @@ class Reader {
     constexpr std::string_view kKeyMark = "key:";
     holding.key =
         alias == nullptr ? holding.symbol : alias->substr(alias->starts_with(kKeyMark) ? kKeyMark.size() : 0);
+    holding.means =
+        alias != nullptr ? kMeansAlias : table_->columns[table_->find(Role::kSymbol).value()].means;
     if (alias != nullptr && is_currency(*alias))
       holding.doubt = fmt::format("is its alias cash or a security? Write cash:{0} or key:{0}", *alias);
     if (const auto multiplier = figure(Role::kMultiplier)) holding.multiplier = multiplier->amount;
@@ -598,6 +601,7 @@ Reading read_by_layout(const Sheet& sheet, const Layout& layout, const Aliases& 
                        const std::string& portfolio) {
   Reading reading = Reader(sheet, layout, aliases, portfolio).read();
   check_reading(sheet, layout, market, reading);
+  tell_of_outgrown_choices(layout, sheet, reading);
   // A symbol that the feed lacks has no value, which says as much.
   std::erase_if(reading.news, [&](const News& news) {
     if (news.kind != News::Kind::kChangedRow || !reading.rows[news.row].holding) return false;
@@ -617,7 +621,8 @@ std::shared_ptr<const Reading> FileReader::read(const Layout& layout) {
 
 std::shared_ptr<const Reading> FileReader::read_rows(const Layout& layout) {
   const auto rules = [](const Layout& one) {
-    return std::tie(one.tables, one.lines, one.rows, one.row_aliases, one.repeats, one.aliases, one.asks);
+    return std::tie(one.tables, one.lines, one.rows, one.row_aliases, one.repeats, one.aliases, one.asks,
+                    one.untried);
   };
   const auto mark = [](const Layout& one) {
     return std::tie(one.decimal_mark, one.separator, one.mark_is_firm);

@@ -18,6 +18,7 @@ std::optional<Column> standard_column(const std::string& header) {
   const auto found = kRoles.find(folded(header));
   if (found == kRoles.end()) return {};
   Column column{header, found->second};
+  if (found->first == kMeansKey) column.means = kMeansKey;
   if (column.role == kListed)
     column.values = {{std::string(kBlank), {}}, {std::string(kZero), {}}, {std::string(kNumber), {}}};
   return column;

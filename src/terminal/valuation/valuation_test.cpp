@@ -144,6 +144,29 @@ TEST(PricesThatMayStandForNone, AreNotValuedUnlessTheRulesSayWhatTheyAre) {
   EXPECT_EQ(value_at(-1, R"(, "no_value": ["-1"])"), "10");
 }
 
+TEST(HaltedRates, AreNamedIfTheyConvertATotal) {
+  const FeedInfo info{1,
+                      {{"last", Type::kInt}, {"phase", Type::kText}},
+                      R"({"price": "last", "default_currency": "EUR", "rate_key": "{from}{to}",
+                          "cross_currency": "USD", "status": "phase", "normal_status": "open"})"};
+  const auto portfolio = std::make_shared<Portfolio>(
+      Portfolio{.holdings = {{.quantity = Amount(Decimal{2, 0})}}, .basis = Basis::kStandard});
+  const Answer answer{.fields = info.fields,
+                      .records = {{"A", true, {5, "open"}},
+                                  {"EURUSD", true, {2, "halted"}},
+                                  {"EURJPY"},
+                                  {"JPYUSD", true, {4, "auction"}},
+                                  {"EURCHF", true, {3, "open"}},
+                                  {"CHFEUR", true, {1, "halted"}}}};
+  const auto remarks = [&](const char* currency) {
+    return value_portfolio(portfolio, pricing_rules(info), answer, currency).unusual_rates;
+  };
+  using testing::Pair;
+  EXPECT_THAT(remarks("USD"), ElementsAre(Pair("EURUSD", "halted")));
+  EXPECT_THAT(remarks("JPY"), ElementsAre(Pair("EURUSD", "halted"), Pair("JPYUSD", "auction")));
+  EXPECT_THAT(remarks("CHF"), ElementsAre());
+}
+
 TEST(DroppedKeys, AreCountedAndNamedAndMakeTheTotalPartial) {
   const FeedInfo info{1, {{"last", Type::kInt}, {"dropped_on", Type::kInt}}, R"({"price": "last"})"};
   const PricingRules rules = pricing_rules(info);
