@@ -12,6 +12,9 @@ using wire::Flow;
 /// The share of the cache for reports that wait for one signature check.
 constexpr std::size_t kHeldDivisor = 256;
 
+/// A packet that arrived this much before one that was given earlier is from the other port's socket.
+constexpr Duration kPortsApart = std::chrono::milliseconds(20);
+
 bool is_seal(Flow flow) { return flow == Flow::kSeals || flow == Flow::kManifests; }
 
 }  // namespace
@@ -55,6 +58,14 @@ void AirReceiver::receive(ByteView datagram, Instant arrival, const OnBlock& on_
   if (wire::channel_of(datagram) == wire::kProbeChannel) return;
   ++counters_.datagrams;
   const std::optional<wire::AirPacket> claimed = wire::peek_packet(datagram);
+  if (!held_.empty() && arrival + kPortsApart < held_.back().arrival && !wire::is_for_second_port(datagram)) {
+    // No more reports will share this signature check, and these may turn out to need repair.
+    flush(on_block, on_row);
+    may_hold = false;
+  }
+  if (claimed && claimed->id.flow == Flow::kLongSums && claimed->channel == channel_ && may_hold &&
+      held_.empty())
+    return;
   if (claimed && claimed->id.flow == Flow::kBulk && claimed->channel == channel_ &&
       bulk_.take({claimed->id, claimed->body}, arrival, on_block))
     return;

@@ -20,7 +20,7 @@ class AirReceiver {
               ReceiverMemory memory = {}, std::uint8_t channel = 0);
 
   /// With `may_hold`, a seal of reports and the rows behind it may wait for flush(), so that one signature
-  /// check does for many.
+  /// check does for many. It also says that the reports so far need no repair, so long sums go unread.
   void receive(ByteView datagram, Instant arrival, const OnBlock& on_block, const OnRow& on_row = nullptr,
                bool may_hold = false);
   void flush(const OnBlock& on_block, const OnRow& on_row = nullptr);

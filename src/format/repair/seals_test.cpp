@@ -382,6 +382,17 @@ TEST_F(Chain, OneSignatureVouchesForADrainFromTwoLines) {
   EXPECT_EQ(receiver.memory_bytes(), 0);
 }
 
+TEST_F(Chain, ALongSumGoesUnreadOnlyOnceTheReportsBeforeItNeedNoRepair) {
+  const Bytes sum = noise(100);
+  const Bytes datagram = wire::write_packet({{Flow::kLongSums}, sum});
+  hold({datagram});
+  flush();
+  EXPECT_THAT(given, IsEmpty());
+  hold(next());
+  receiver.receive(datagram, now - 100ms, note, note_row, true);
+  EXPECT_EQ(given, (std::vector{sent.back(), sum}));
+}
+
 TEST_F(Chain, NoAlteredBlockIsGivenWhereverItLies) {
   for (std::size_t false_one = 0; false_one < 5; ++false_one) {
     given.clear();

@@ -25,6 +25,17 @@ constexpr int kPausePerLateness = 8;
 constexpr int kWakesInMean = 8;
 /// A thread waits this long only where several others are queueing for each core.
 constexpr Duration kLatenessOfShortage = 15ms;
+/// An idle core wakes a thread several times as quickly.
+constexpr Duration kLatenessOfBusyCores = 1ms;
+
+/// The pace of versions is judged over this long.
+constexpr Duration kPaceSpan = 1s;
+/// A little under the shortest full interval between versions.
+constexpr Duration kLeastSteadyGap = 23ms;
+/// A version with no changes takes fewer.
+constexpr std::size_t kLeastPacketsOfLargeVersion = 6;
+/// Most steady versions have come this long after they are due.
+constexpr Duration kSteadyLeeway = 1ms;
 
 /// What the kernel's default socket buffer holds, which is assumed of a source that does not say.
 constexpr std::size_t kAssumedCapacity = 180;
@@ -52,6 +63,22 @@ void DrainPace::woke(Duration lateness) {
 }
 
 bool DrainPace::is_short_of_time() const { return lateness_ > kLatenessOfShortage; }
+
+bool DrainPace::lacks_spare_core() const { return lateness_ > kLatenessOfBusyCores; }
+
+void DrainPace::heard(std::size_t packets, Version version, Instant now) {
+  stretch_.packets += packets;
+  if (now - stretch_.began < kPaceSpan) return;
+  const Stretch ended = std::exchange(stretch_, {version, now});
+  const Version versions = version - std::min(version, ended.version);
+  is_steady_ = versions > 0 && std::cmp_less_equal(versions, (now - ended.began) / kLeastSteadyGap) &&
+               ended.packets >= versions * kLeastPacketsOfLargeVersion;
+}
+
+std::optional<Instant> DrainPace::steady_look(Instant next_version_due, Instant now) const {
+  if (!is_steady_ || now >= next_version_due) return std::nullopt;
+  return next_version_due + (lacks_spare_core() ? kLeeway : kSteadyLeeway);
+}
 
 Duration DrainPace::safe_pause(Duration most) const {
   const double rate = spans_counted_ < kSpansToKnowRate ? kMostPacketsASecond : most_packets_a_second_;

@@ -1,6 +1,9 @@
 // Decides when the receiver wakes. Each wake-up finds the processor's caches cold, so fewer cost less.
 #pragma once
 
+#include <optional>
+
+#include "base/record/limits.h"
 #include "terminal/runtime/demand.h"
 
 namespace kestrel::runtime {
@@ -21,6 +24,15 @@ class DrainPace {
   /// Whether it has lately had to queue for the processor.
   [[nodiscard]] bool is_short_of_time() const;
 
+  /// Whether it has lately found no idle core to wake on.
+  [[nodiscard]] bool lacks_spare_core() const;
+
+  /// Call after each drain with the packets of reports that it brought, and the terminal's version.
+  void heard(std::size_t packets, Version version, Instant now);
+  /// When to look for a version that is due then, if its first packets need not wake the receiver. That is so
+  /// while versions are large and still keep to the full interval, since none then commits on demand.
+  [[nodiscard]] std::optional<Instant> steady_look(Instant next_version_due, Instant now) const;
+
   /// How long reports may be left in the source.
   [[nodiscard]] Duration longest_pause() const;
   /// How long pages may be, if it keeps them apart.
@@ -40,6 +52,15 @@ class DrainPace {
   Duration lateness_{};    ///< The mean of the latest wake-ups.
   Instant counting_since_;
   std::size_t counted_ = 0;
+
+  /// The versions since the last judgement of their pace.
+  struct Stretch {
+    Version version = 0;
+    Instant began;
+    std::size_t packets = 0;
+  };
+  Stretch stretch_;
+  bool is_steady_ = false;
 };
 
 }  // namespace kestrel::runtime

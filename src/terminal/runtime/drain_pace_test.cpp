@@ -91,5 +91,29 @@ TEST(DrainPace, WakesLessOftenOnlyWhileTheProcessorIsShort) {
   EXPECT_FALSE(pace.is_short_of_time());
 }
 
+TEST(DrainPace, WaitsForTheTimerOnlyWhileLargeVersionsKeepTheFullInterval) {
+  DrainPace pace(2000);
+  Instant now(1h);
+  Version version = 1;
+  const auto look_after = [&](Duration gap, std::size_t packets) {
+    for (const Instant end = now + 3s; now < end;) pace.heard(packets, ++version, now += gap);
+    return pace.steady_look(now + 25ms, now);
+  };
+  EXPECT_EQ(look_after(5ms, 10), std::nullopt);
+  EXPECT_EQ(look_after(25ms, 3), std::nullopt);
+  const std::optional<Instant> look = look_after(25ms, 10);
+  EXPECT_EQ(look, now + 26ms);
+  EXPECT_EQ(pace.steady_look(now - 1ms, now), std::nullopt) << "a late version wakes it as it comes";
+}
+
+TEST(DrainPace, LacksASpareCoreLongBeforeItIsShortOfTime) {
+  DrainPace pace(2000);
+  for (int wake = 0; wake < 100; ++wake) pace.woke(3ms);
+  EXPECT_TRUE(pace.lacks_spare_core());
+  EXPECT_FALSE(pace.is_short_of_time());
+  for (int wake = 0; wake < 100; ++wake) pace.woke(200us);
+  EXPECT_FALSE(pace.lacks_spare_core());
+}
+
 }  // namespace
 }  // namespace kestrel::runtime
