@@ -68,7 +68,9 @@ class AdmissionQueue {
   /// Takes up to `most` of the batches that arrived before `limit` and are `wanted`. That may mark a train to
   /// be uncoupled, and is then asked of each write. Its publisher's next batch of about the same weight keeps
   /// the turn for which the heaviest had waited, or one that must wait past the limit would never have it.
-  std::vector<Waiting> take_older_than(Instant limit, std::size_t most, const Test& wanted);
+  /// Any that is `doomed` is taken from the front of its queue too, however new.
+  std::vector<Waiting> take_older_than(Instant limit, std::size_t most, const Test& wanted,
+                                       const Test& doomed);
 
   void for_each(const std::function<void(const Waiting&)>& visit) const;
   /// Whether its connection is known to have ended.
@@ -91,6 +93,8 @@ class AdmissionQueue {
     std::uint64_t first_served = 0;  ///< Where it started.
     std::deque<Waiting> batches;
   };
+  /// A publisher, and for a nameless one its run, if it has any.
+  using Creditor = std::pair<PublisherId, std::string>;
   struct Credit {
     std::size_t weight = 0;  ///< Of the batch that earned it.
     std::size_t earned = 0;
@@ -103,6 +107,7 @@ class AdmissionQueue {
     Instant heard;
   };
 
+  static Creditor creditor_of(const Submission& submission);
   void uncouple_first(PublisherQueue& queue);
   void keep_turn(const PublisherQueue& queue);
   std::size_t take_credit(const Submission& submission, Instant now);
@@ -113,7 +118,8 @@ class AdmissionQueue {
 
   std::map<QueueKey, PublisherQueue> queues_;
   std::map<OriginId, Origin> origins_;
-  std::map<PublisherId, Credit> credits_;
+  std::map<Creditor, Credit> credits_;
+  Instant credits_swept_;
   std::uint64_t served_ = 0;  ///< Where a queue that was idle starts, so that it has saved up nothing.
   std::uint64_t taken_ = 0;
   std::size_t weight_ = 0;

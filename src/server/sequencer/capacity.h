@@ -7,8 +7,8 @@
 
 namespace kestrel::sequencer {
 
-/// A version should take no longer to plan, commit and apply, since longer gaps between entries lengthen the
-/// lease, and so a failover.
+/// A version should take no longer to plan, commit and apply, beside the round trips that any commit has.
+/// Longer gaps between entries lengthen the lease, and so a failover.
 inline constexpr Duration kLongestVersion = kTakeoverTimeout / 4;
 /// Any machine does the first weight in that time. The second bounds a version whose batches are far slower
 /// than those before them. A single batch may be heavier.
@@ -44,9 +44,11 @@ inline constexpr std::size_t kMostWeightInRequest = kMostVersionBudget / 4;
 /// Learns the weight of batches that a version can take in kLongestVersion.
 class VersionBudget {
  public:
-  void note(std::size_t weight, Duration took) {
+  /// `least_commit` is what a small write has lately taken. No lighter version would save that time.
+  void note(std::size_t weight, Duration took, Duration least_commit) {
     if (weight < kLeastVersionBudget / 2 || took <= Duration::zero()) return;
-    const double possible = static_cast<double>(weight) * seconds(kLongestVersion) / seconds(took);
+    const Duration work = std::max(took - least_commit, took / 4);
+    const double possible = static_cast<double>(weight) * seconds(kLongestVersion) / seconds(work);
     weight_ = static_cast<std::size_t>(std::clamp<double>((static_cast<double>(weight_) + possible) / 2,
                                                           kLeastVersionBudget, kMostVersionBudget));
   }

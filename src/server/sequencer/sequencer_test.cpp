@@ -387,6 +387,78 @@ TEST_F(SequencerTest, OverloadIsSharedFairlyAndInOrder) {
   EXPECT_NEAR(accepted["busy"] * 10 / (accepted["flood"] * 50), 1, 0.1);
 }
 
+/// Nameless publishers, each with a connection and a run of its own, offer far more than the air takes. After
+/// a refusal each sends that batch and all the later ones again.
+class Retriers : public SequencerTest {
+ protected:
+  struct Publisher {
+    std::size_t records = 0;
+    std::uint64_t taken = 0;
+    std::uint64_t sent = 0;
+    std::deque<std::pair<Ticket, std::uint64_t>> awaited;
+    Ticket first_of_try = 0;
+    Instant last_taken;
+  };
+
+  /// Gives the longest that any of them had no batch taken.
+  Duration longest_wait(std::vector<Publisher> all, std::uint64_t in_flight) {
+    Duration longest{};
+    for (std::size_t at = 0; at < all.size(); ++at) {
+      retries.remember({{kAnonymous, std::to_string(at)}}, {});
+      all[at].last_taken = now;
+    }
+    for (const Instant end = now + 30s; now < end; commit()) {
+      sequencer::ForwardRequest request{
+          .epoch = 1, .origin = 1, .made = now, .follows_answer = true, .arrived = now};
+      for (std::size_t at = 0; at < all.size(); ++at) {
+        take_replies(all[at]);
+        if (all[at].sent < all[at].taken + in_flight) request.submissions.push_back(next_of(all[at], at));
+        longest = std::max(longest, now - all[at].last_taken);
+      }
+      sequencer.add(std::move(request), now);
+    }
+    return longest;
+  }
+
+ private:
+  void take_replies(Publisher& own) {
+    for (; !own.awaited.empty() && receipts.contains(own.awaited.front().first); own.awaited.pop_front()) {
+      const auto [ticket, number] = own.awaited.front();
+      if (receipts[ticket].status == Status::kAcknowledged) {
+        if (number > own.taken) own.last_taken = now;
+        own.taken = std::max(own.taken, number);
+      } else if (ticket >= own.first_of_try) {
+        own.sent = own.taken;
+        own.first_of_try = last_ticket + 1;
+      }
+    }
+  }
+
+  Submission next_of(Publisher& own, std::size_t place) {
+    Batch batch{.sequence = {{std::to_string(place), ++own.sent}}, .digest = own.sent};
+    for (std::size_t record = 0; record < own.records; ++record)
+      batch.commands.push_back(
+          set_bid(numbered_key(place * 100 + record), static_cast<std::int64_t>(random())));
+    batch.received = batch.open_until = now;
+    own.awaited.emplace_back(++last_ticket, own.sent);
+    const std::size_t weight = weight_of(batch);
+    return {1, last_ticket, place, std::make_shared<Batch>(std::move(batch)), weight};
+  }
+};
+
+// The air gives each a turn about every 1.3 s.
+TEST_F(Retriers, NoBatchStarvesBehindTheRestOfItsEarlierTry) {
+  admission.room = 400;
+  EXPECT_LT(seconds(longest_wait(std::vector<Publisher>(48, {.records = 20}), 16)), 5);
+}
+
+TEST_F(Retriers, NorDoesALargeOneAmongSmallOnes) {
+  admission.room = 1500;
+  std::vector<Publisher> all(48, {.records = 10});
+  for (std::size_t at = 0; at < all.size(); at += 4) all[at].records = 100;
+  EXPECT_LT(seconds(longest_wait(all, 4)), 5);
+}
+
 TEST_F(SequencerTest, ATrickleOfTicksDoesNotStarveABatchThatMustGoAlone) {
   admission = {kMaxReportBytes, kMaxReportBytes};
   Batch roll{"operations"};
@@ -603,12 +675,23 @@ TEST(MoveToEnd, KeepsTheOrderOfBatchesThatWriteOneKey) {
 
 TEST(VersionBudget, FollowsTheMachineWithinItsBounds) {
   VersionBudget budget;
-  for (int version = 0; version < 20; ++version) budget.note(budget.weight(), kLongestVersion / 3);
+  for (int version = 0; version < 20; ++version) budget.note(budget.weight(), kLongestVersion / 3, 0ms);
   EXPECT_EQ(budget.weight(), kMostVersionBudget);
-  budget.note(100, 1s);
+  budget.note(100, 1s, 0ms);
   EXPECT_EQ(budget.weight(), kMostVersionBudget) << "a light version shows nothing";
-  for (int version = 0; version < 20; ++version) budget.note(budget.weight(), 3 * kLongestVersion);
+  for (int version = 0; version < 20; ++version) budget.note(budget.weight(), 3 * kLongestVersion, 0ms);
   EXPECT_EQ(budget.weight(), kLeastVersionBudget);
+}
+
+TEST(VersionBudget, IsTheSameHoweverDistantTheLog) {
+  constexpr std::size_t kDoneInTime = 8 * kLeastVersionBudget;
+  for (const Duration round_trips : {1ms, 30ms, 80ms, 150ms}) {
+    VersionBudget budget;
+    for (int version = 0; version < 30; ++version)
+      budget.note(budget.weight(), round_trips + kLongestVersion * budget.weight() / kDoneInTime,
+                  round_trips);
+    EXPECT_NEAR(budget.weight(), kDoneInTime, kDoneInTime / 100.0) << seconds(round_trips);
+  }
 }
 
 }  // namespace
