@@ -15,6 +15,7 @@ void TrimPlanner::applied(Version version, std::size_t entry_bytes) {
   steps_.back().last = version;
   steps_.back().bytes += entry_bytes;
   bytes_ += entry_bytes;
+  bytes_since_step_ += entry_bytes;
 }
 
 std::optional<Version> TrimPlanner::next(Version safe, Instant now) {
@@ -22,7 +23,7 @@ std::optional<Version> TrimPlanner::next(Version safe, Instant now) {
     next_round_ = now + checkpoint_interval_;
     outlived_ = std::min(safe, std::exchange(safe_last_round_, safe));
   }
-  if (steps_.empty() || now < next_step_) return std::nullopt;
+  if (steps_.empty() || (now < next_step_ && bytes_since_step_ < kStepBytes / 2)) return std::nullopt;
   const Step step = steps_.front();
   const Version target = std::min({safe, step.last, bytes_ > kMostSpareBytes ? safe : outlived_});
   if (target <= trimmed_) return std::nullopt;
@@ -31,6 +32,7 @@ std::optional<Version> TrimPlanner::next(Version safe, Instant now) {
     steps_.pop_front();
   }
   next_step_ = now + kStepInterval;
+  bytes_since_step_ = 0;
   return trimmed_ = target;
 }
 

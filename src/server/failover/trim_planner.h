@@ -10,7 +10,8 @@ namespace kestrel::failover {
 
 /// Entries outlive their checkpoint by one interval, so that a server that restarts promptly needs no
 /// checkpoint from another, unless the log is then over kMostSpareBytes. They go in small steps, because
-/// nothing commits while etcd deletes. A standby plans too, and so knows what is left when it takes over.
+/// nothing commits while etcd deletes, and at up to twice the log's own rate where that needs them more
+/// often. A standby plans too, and so knows what is left when it takes over.
 class TrimPlanner {
  public:
   static constexpr std::uint64_t kMostSpareBytes = std::uint64_t{256} << 20U;
@@ -36,6 +37,7 @@ class TrimPlanner {
   Duration checkpoint_interval_;
   std::deque<Step> steps_;
   std::uint64_t bytes_ = 0;
+  std::uint64_t bytes_since_step_ = 0;
   Version safe_last_round_ = 0;
   Version outlived_ = 0;  ///< Safe for a whole interval.
   Version trimmed_ = 0;

@@ -33,5 +33,17 @@ TEST(TrimPlanner, TrimsALargeLogAtOnceInStepsAndNeverPastTheCheckpoints) {
   EXPECT_EQ(planner.next(20, now += 1s), std::nullopt);
 }
 
+TEST(TrimPlanner, KeepsUpWithALogOfAnyRate) {
+  constexpr Version kBehind = 100;
+  TrimPlanner planner(60s);
+  Instant now = kFirstPlan;
+  for (Version version = 1; version <= 2000; ++version) {
+    planner.applied(version, 3'000'000);
+    const Version safe = version / kBehind * kBehind;
+    EXPECT_LE(planner.next(safe, now += 25ms).value_or(0), safe);
+    ASSERT_TRUE(planner.can_wait()) << "it is over a gigabyte at version " << version;
+  }
+}
+
 }  // namespace
 }  // namespace kestrel::failover
