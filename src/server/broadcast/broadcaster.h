@@ -15,6 +15,8 @@
 
 namespace kestrel::broadcast {
 
+class ModelShelf;
+
 struct RepairStatus {
   Duration window{};
   double speed = 0;  ///< The seconds of a gap that are repaired in one second.
@@ -52,6 +54,7 @@ struct Report {
       : version(commit.version),
         reading(commit.reading()),
         set_back(commit.set_back),
+        logged(commit.changes.size()),
         sections(std::move(bodies)) {}
 
   /// About what each section takes in its stream.
@@ -60,6 +63,7 @@ struct Report {
   Version version;
   FeedTime reading;
   SetBack set_back;
+  std::size_t logged;  ///< The bytes of its changes in the log.
   BySection<Bytes> sections;
 };
 
@@ -75,9 +79,11 @@ struct Progress {
 /// side".
 class Broadcaster {
  public:
-  /// `store` must outlive the broadcaster. Make a new one when the store is replaced from a checkpoint.
+  /// `store` must outlive the broadcaster. Make a new one when the store is replaced from a checkpoint. The
+  /// channels of a feed share a `shelf`.
   Broadcaster(FeedId feed, Lineage lineage, const wire::SigningKey& key, AirSettings settings,
-              const store::Store& store, const Executor& executor, Threading threading = {});
+              const store::Store& store, const Executor& executor, Threading threading = {},
+              std::shared_ptr<ModelShelf> shelf = nullptr);
   ~Broadcaster();
 
   /// Goes on as a lineage that is the store's, or has inherited it. Call it on a standby only.
@@ -95,6 +101,11 @@ class Broadcaster {
   /// Call on a standby with each block that its monitor hears. It learns the sender's models and streams, and
   /// the sizes of pages, so that a takeover disturbs neither repair nor the plan.
   void overheard(const wire::Block& block);
+
+  /// Its models, by group.
+  [[nodiscard]] std::vector<Bytes> models() const;
+  /// Takes those that an earlier process had, unless it has its own by now. Throws FormatError.
+  void restore_models(std::span<const ByteView> models);
 
   /// The sender's place in the schedule, to be committed with the next version. It is empty on a standby.
   [[nodiscard]] Bytes bookmark() const { return bookmark(progress()); }
@@ -132,6 +143,10 @@ class Broadcaster {
   [[nodiscard]] AirNeed need() const;
   [[nodiscard]] Backlog backlog() const;
   void share_link(const LinkShare& share);
+  /// What its changes have taken in the log from that version on, as far back as it keeps their reports.
+  [[nodiscard]] std::uint64_t logged_from(Version version) const;
+  /// No report before that version will be replayed, so it keeps only those that repair may need.
+  void replays_only_from(Version version, Instant now);
 
   /// How often to commit an entry, empty or not.
   [[nodiscard]] Duration report_interval() const;

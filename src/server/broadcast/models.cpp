@@ -24,6 +24,9 @@ constexpr double kWorthwhileSize = 0.997;
 /// Where there is room to spare, it is also worth having if its segments are this much shorter.
 constexpr double kWorthwhileLength = 0.6;
 
+/// A smaller channel learns all that it can at once, and has nothing worth lending.
+bool starts_rough(const store::Store& store) { return store.page_count() >= kRoughSamplePages; }
+
 /// Up to `count` pages, evenly spread from `first` on.
 std::vector<store::PagePointer> sample_pages(const store::Store& store, std::size_t count, PageNumber first) {
   std::vector<store::PagePointer> sample;
@@ -44,6 +47,7 @@ struct Training {
   std::size_t max_model_bytes = 0;
   std::size_t terminal_cache_bytes = 0;
   std::size_t page_count = 0;
+  Loans loans;
 
   [[nodiscard]] GroupModel tried(GroupIndex group, GroupModel model) const {
     std::vector<page_codec::PageToCode> pages;
@@ -57,6 +61,7 @@ struct Training {
   }
 
   [[nodiscard]] GroupModel trained(GroupIndex group) const {
+    if (loans.contains(group)) return tried(group, {group, loans.at(group)});
     std::vector<ColumnRefs> columns;
     ColumnRefs keys;
     for (const store::PagePointer& page : sample) {
@@ -69,7 +74,7 @@ struct Training {
   }
 
   [[nodiscard]] GroupModel best_for(GroupIndex group, GroupModel fresh, bool roomy) const {
-    if (roomy)
+    if (roomy && !loans.contains(group))
       fresh = tried(group, {group, page_training::shortened(fresh.codec, page_training::budget_of(group))});
     if (group >= current.size()) return fresh;
     GroupModel old = tried(group, current[group]);
@@ -127,7 +132,8 @@ GroupSet Models::due(Instant now, bool sending, std::span<const double> bytes) {
     const bool changing = record_bytes > results.least_record_bytes * kMostDrift ||
                           records > 2 * results.records + kSlotsPerPage;
     const bool outdated = changing || now - results.trained > results.patience;
-    const bool improvable = sending && !lacking && (results.rough || (outdated && now >= rested));
+    const bool improvable = sending && !lacking && !shelf_->is_improving &&
+                            (results.rough || (outdated && now >= std::max(rested, shelf_->rested)));
     if (group < models_.size() && !improvable) continue;
     groups |= only(group);
     const Duration patience =
@@ -135,29 +141,65 @@ GroupSet Models::due(Instant now, bool sending, std::span<const double> bytes) {
     results = {.records = records,
                .trained = now,
                .patience = std::min(patience, kLongestBetweenTrainings),
-               .rough = lacking && store_.page_count() >= kRoughSamplePages,
+               .rough = lacking && starts_rough(store_),
                .follows_rough = results.rough};
   }
   return groups;
 }
 
+Loans Models::loans(std::size_t max_model_bytes) const {
+  Loans loans;
+  for (std::size_t index = models_.size(); starts_rough(store_) && index < store_.schema().groups.size();
+       ++index) {
+    const auto group = static_cast<GroupIndex>(index);
+    if (auto codec = shelf_->borrow(group, max_model_bytes)) loans.emplace(group, *std::move(codec));
+  }
+  return loans;
+}
+
+bool Models::awaits_loan(std::size_t max_model_bytes) const {
+  return shelf_->first_is_coming && shelf_->lends() && starts_rough(store_) &&
+         models_.size() + loans(max_model_bytes).size() < store_.schema().groups.size();
+}
+
+void Models::start_training(GroupSet groups, std::size_t max_model_bytes, std::size_t terminal_cache_bytes) {
+  const bool rough = models_.size() < results_.size();
+  Training training{store_.schema(),
+                    groups,
+                    sample_pages(store_, rough ? kRoughSamplePages : page_training::kWantedSamplePages, 0),
+                    sample_pages(store_, rough ? kRoughSamplePages : kTrialPages, 1),
+                    models_,
+                    max_model_bytes,
+                    terminal_cache_bytes,
+                    store_.page_count(),
+                    loans(max_model_bytes)};
+  if (!rough) turn_ = &shelf_->is_improving;
+  if (starts_rough(store_) && models_.size() + training.loans.size() < results_.size())
+    turn_ = &shelf_->first_is_coming;
+  if (turn_ != nullptr) *turn_ = true;
+  training_.emplace([this](std::function<void()> job) { executor_(LongJob{std::move(job)}); },
+                    std::move(training));
+}
+
+void Models::end_training() {
+  training_.reset();
+  if (turn_ != nullptr) *std::exchange(turn_, nullptr) = false;
+}
+
 bool Models::maintain(Instant now, bool sending, std::span<const double> bytes, std::size_t max_model_bytes,
                       std::size_t terminal_cache_bytes) {
-  if (const GroupSet groups = training_ ? 0 : due(now, sending, bytes); groups != 0) {
+  if (const GroupSet groups = training_ || awaits_loan(max_model_bytes) ? 0 : due(now, sending, bytes);
+      groups != 0) {
     training_began_ = now;
-    const bool rough = models_.size() < results_.size();
-    const Executor apart = [this](std::function<void()> job) { executor_(LongJob{std::move(job)}); };
-    training_.emplace(
-        apart,
-        Training{store_.schema(), groups,
-                 sample_pages(store_, rough ? kRoughSamplePages : page_training::kWantedSamplePages, 0),
-                 sample_pages(store_, rough ? kRoughSamplePages : kTrialPages, 1), models_, max_model_bytes,
-                 terminal_cache_bytes, store_.page_count()});
+    start_training(groups, max_model_bytes, terminal_cache_bytes);
   }
   if (!training_ || !training_->done()) return false;
-  std::vector<GroupModel> trained = std::exchange(training_, std::nullopt)->take();
+  std::vector<GroupModel> trained = training_->take();
   rested_ = now + 2s + 2 * (now - training_began_);
-  if (std::exchange(training_is_outrun_, false)) return false;
+  if (turn_ == &shelf_->is_improving) shelf_->rested = rested_;
+  for (std::size_t group = 0; turn_ != nullptr && starts_rough(store_) && group < trained.size(); ++group)
+    shelf_->put(static_cast<GroupIndex>(group), trained[group].codec, trained[group].bytes.size());
+  end_training();
   for (std::size_t group = 0; group < models_.size(); ++group) {
     if (trained[group].id != models_[group].id && trained[group].saving > kUpheavalSaving &&
         !results_[group].follows_rough)
@@ -178,7 +220,21 @@ void Models::adopt_first(const wire::ModelFrame& frame) {
   if (overheard_.size() < schema.groups.size()) return;
   models_ = std::exchange(overheard_, {});
   results_.resize(models_.size());
-  training_is_outrun_ = training_.has_value();
+  std::ranges::fill(results_, Results());
+  end_training();
+}
+
+std::vector<Bytes> Models::saved() const {
+  std::vector<Bytes> all;
+  std::ranges::transform(models_, std::back_inserter(all), &GroupModel::bytes);
+  return all;
+}
+
+void Models::restore(std::span<const ByteView> saved) {
+  if (!models_.empty() || saved.size() != store_.schema().groups.size()) return;
+  overheard_.clear();
+  for (std::size_t group = 0; group < saved.size(); ++group)
+    adopt_first({static_cast<GroupIndex>(group), saved[group]});
 }
 
 void Models::adopt(const wire::ModelFrame& frame) {

@@ -1,11 +1,12 @@
-// Each group's page model: trained in the background, or adopted from the server that is sending.
+// Each group's page model: trained in the background, at first perhaps borrowed from another channel, or
+// adopted from the server that is sending.
 #pragma once
 
 #include <optional>
 
 #include "base/record/executor.h"
-#include "format/page_codec/page_codec.h"
 #include "format/wire/frames.h"
+#include "server/broadcast/model_shelf.h"
 #include "server/store/store.h"
 
 namespace kestrel::broadcast {
@@ -24,12 +25,17 @@ struct GroupModel {
   double saving = 0;  ///< The share of those bytes that it saved beside the model that it replaced.
 };
 
+using Loans = std::map<GroupIndex, page_codec::PageCodec>;
+
 /// One group's columns of a page, good while the page is.
 ColumnRefs columns_of(const store::Page& page, const std::vector<FieldIndex>& fields);
 
 class Models {
  public:
-  Models(const store::Store& store, Executor executor) : store_(store), executor_(std::move(executor)) {}
+  Models(const store::Store& store, Executor executor, std::shared_ptr<ModelShelf> shelf = nullptr)
+      : store_(store),
+        executor_(std::move(executor)),
+        shelf_(shelf ? std::move(shelf) : std::make_shared<ModelShelf>()) {}
 
   /// Starts training where it is due and collects what has finished. Returns whether a model changed. Only
   /// the sender replaces a model: a group's rough first one, and any when the `bytes` that its group takes on
@@ -38,6 +44,11 @@ class Models {
                 std::size_t terminal_cache_bytes);
   /// One that has yet to train its own takes the sender's once it has heard them all.
   void adopt(const wire::ModelFrame& frame);
+  /// By group.
+  [[nodiscard]] std::vector<Bytes> saved() const;
+  /// Takes what an earlier process saved, if it has no models yet and those are all of them. Throws
+  /// FormatError.
+  void restore(std::span<const ByteView> saved);
 
   /// The groups that have a model. The rest cannot air yet.
   [[nodiscard]] std::size_t count() const { return models_.size(); }
@@ -55,15 +66,22 @@ class Models {
   };
 
   GroupSet due(Instant now, bool sending, std::span<const double> bytes);
+  /// Whether it waits for another channel to learn a model that it lacks.
+  [[nodiscard]] bool awaits_loan(std::size_t max_model_bytes) const;
+  /// The shelf's, for the groups that have none.
+  [[nodiscard]] Loans loans(std::size_t max_model_bytes) const;
+  void start_training(GroupSet groups, std::size_t max_model_bytes, std::size_t terminal_cache_bytes);
+  void end_training();
   void adopt_first(const wire::ModelFrame& frame);
 
   const store::Store& store_;
   Executor executor_;
+  std::shared_ptr<ModelShelf> shelf_;
   std::vector<GroupModel> models_;
   std::vector<GroupModel> overheard_;  ///< Of the first groups, while it has no models.
-  bool training_is_outrun_ = false;    ///< The sender's models have come while its first were being trained.
   std::vector<Results> results_;
   std::optional<Job<std::vector<GroupModel>>> training_;
+  bool* turn_ = nullptr;  ///< The shelf's flag that it has raised for that training, if any.
   Instant training_began_;
   Instant rested_;
 };

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <random>
 
 #include "expected_failure.h"
@@ -16,9 +17,9 @@ constexpr std::size_t kModelBytes = 60'000;
 constexpr std::size_t kCacheBytes = 64'000'000;
 
 /// Its names come from a list that is too long to be learned from a few pages.
-store::Store listed_names() {
+store::Store listed_names(std::uint64_t list = 1) {
   store::StoreBuilder builder(quote_schema());
-  std::mt19937_64 random(1);  // NOLINT(cert-*): tests must repeat
+  std::mt19937_64 random(list);  // NOLINT(cert-*): tests must repeat
   std::vector<std::string> names(1500);
   for (std::string& name : names) name = fmt::format("{:x}", random());
   for (std::size_t number = 0; number < 40'000; ++number)
@@ -109,7 +110,73 @@ TEST(Models, AreAdoptedByAServerThatHasYetToTrainItsOwn) {
   EXPECT_GT(starting.of(kKeyGroup).bytes_per_page, 0);
 }
 
-TEST(Models, AreReadyInAServerThatHasOnlyJustStarted) {
+/// Three channels of one server, each with names of its own. Their jobs run when the test says so.
+class ModelsOfChannels : public testing::Test {
+ protected:
+  ModelsOfChannels() {
+    for (const store::Store& store : stores_)
+      channels.emplace_back(
+          store, [this](auto job) { jobs_.push_back(std::move(job)); }, shelf);
+  }
+
+  /// Gives how many jobs began.
+  std::size_t pass(bool sending) {
+    for (Models& models : channels) models.maintain(now, sending, {}, kModelBytes, 1);
+    for (const auto& job : jobs_) job();
+    return std::exchange(jobs_, {}).size();
+  }
+  void settle(bool sending) {
+    while (pass(sending) > 0) continue;
+  }
+  [[nodiscard]] bool first_two_share() const {
+    return channels[0].of(kNames).id == channels[1].of(kNames).id;
+  }
+
+  std::shared_ptr<ModelShelf> shelf = std::make_shared<ModelShelf>();
+  std::deque<Models> channels;
+  Instant now{std::chrono::hours(1)};
+
+ private:
+  std::array<store::Store, 3> stores_{listed_names(1), listed_names(2), listed_names(3)};
+  std::vector<std::function<void()>> jobs_;
+};
+
+TEST_F(ModelsOfChannels, BeginWithOneThatIsLearnedOnceAndThenEachGetsItsOwn) {
+  EXPECT_EQ(pass(false), 1);
+  settle(false);
+  EXPECT_TRUE(first_two_share());
+  settle(true);
+  EXPECT_FALSE(first_two_share());
+}
+
+TEST_F(ModelsOfChannels, AreImprovedOneAtATimeAndWithRestsOnceNoneIsRough) {
+  settle(false);
+  for (std::size_t channel = 0; channel < channels.size(); ++channel) EXPECT_EQ(pass(true), 1);
+  EXPECT_EQ(pass(true), 0);
+  now += std::chrono::hours(1);
+  EXPECT_EQ(pass(true), 1);
+  EXPECT_EQ(pass(true), 0);
+}
+
+TEST_F(ModelsOfChannels, ShowNoWordsOfOneToTheSeatsOfAnother) {
+  shelf->stop_lending();
+  EXPECT_EQ(pass(false), channels.size());
+  settle(false);
+  EXPECT_FALSE(first_two_share());
+}
+
+TEST_F(ModelsOfChannels, DoNotWaitForALenderThatHasHeardTheSendersInstead) {
+  const store::Store store = listed_names();
+  Models sender(store, at_once);
+  sender.maintain(now, false, {}, kModelBytes, 1);
+  pass(false);
+  for (std::size_t group = 0; group < sender.count(); ++group)
+    channels[0].adopt({static_cast<GroupIndex>(group), sender.of(static_cast<GroupIndex>(group)).bytes});
+  settle(false);
+  EXPECT_EQ(channels[2].count(), sender.count());
+}
+
+TEST(Models, AreReadyInAServerThatHasOnlyJustStartedOnAnEmptyDisk) {
   const store::Store store = listed_names();
   Models starting(store, [](const auto& /*job*/) {});
   starting.maintain(Instant(std::chrono::hours(1)), true, {}, kModelBytes, kCacheBytes);

@@ -1,5 +1,9 @@
 #include "server/broadcast/multiplex.h"
 
+#include <bit>
+
+#include "server/broadcast/model_shelf.h"
+
 namespace kestrel::broadcast {
 namespace {
 
@@ -77,6 +81,7 @@ Multiplex::Multiplex(FeedId feed, Lineage lineage, const wire::SigningKey& key, 
       stores_(stores),
       executor_(std::move(executor)),
       threading_(std::move(threading)),
+      shelf_(std::make_shared<ModelShelf>()),
       pacer_(settings_) {
   while (members_.size() < table().count()) add_member(stores_.version());
 }
@@ -85,7 +90,7 @@ void Multiplex::add_member(Version base) {
   const auto channel = static_cast<ChannelIndex>(members_.size());
   const AirSettings own = settings_of(channel);
   members_.push_back({std::make_unique<Broadcaster>(feed_, descent_.rank.lineage, key_, own, stores_[channel],
-                                                    executor_, threading_),
+                                                    executor_, threading_, shelf_),
                       base, cap_for(own)});
   planned_.reset();
 }
@@ -130,7 +135,20 @@ void Multiplex::stand_down() {
   for (Member& member : members_) member.broadcaster->stand_down();
 }
 
+void Multiplex::forget_old_reports(Instant now) {
+  const auto is_beyond_replay = [&](Version version) {
+    std::uint64_t later = 0;
+    for (const Member& member : members_) later += member.broadcaster->logged_from(version + 1);
+    return later > kReplayableBytes;
+  };
+  Version first = 0;
+  for (Version step = std::bit_floor(stores_.version()); step > 0; step /= 2)
+    first += is_beyond_replay(first + step - 1) ? step : 0;
+  for (Member& member : members_) member.broadcaster->replays_only_from(first, now);
+}
+
 void Multiplex::replan(Instant now) {
+  forget_old_reports(now);
   unused_air_.settle(now - std::exchange(planned_, now).value_or(now));
   std::vector<AirNeed> needs;
   needs.reserve(members_.size());

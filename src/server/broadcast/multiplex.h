@@ -100,6 +100,9 @@ class Multiplex {
   void add_keys(Instant now, std::vector<Bytes>& datagrams);
   void poll_channels(Instant now, std::vector<Bytes>& datagrams, Duration lead);
   void replan(Instant now);
+  /// The channels have one limit on what may be replayed, since a report is given up by the bytes of them
+  /// all.
+  void forget_old_reports(Instant now);
   /// The channel whose reports have waited longest, if they have waited too long.
   [[nodiscard]] std::optional<ChannelIndex> overdue(Instant now) const;
   /// Those that terminals might soon take for silent, because their last block is still leaving.
@@ -115,6 +118,7 @@ class Multiplex {
   const store::ChannelStores& stores_;
   Executor executor_;
   Threading threading_;
+  std::shared_ptr<ModelShelf> shelf_;
   std::vector<Member> members_;
   std::optional<Epoch> epoch_;  ///< While it is the sender.
   std::optional<seats::AirCipher> cipher_;

@@ -1,11 +1,13 @@
 // What a Multiplex adds to its channels' packets on a feed with seats.
 #include "base/record/keys_channel.h"
+#include "server/broadcast/model_shelf.h"
 #include "server/broadcast/multiplex.h"
 
 namespace kestrel::broadcast {
 
 void Multiplex::follow_seats(const seats::SeatState& state) {
   const bool is_first = !cipher_;
+  shelf_->stop_lending();
   (cipher_ ? *cipher_ : cipher_.emplace(feed_, key_, settings_.max_packet_bytes)).follow(state);
   if (is_first) change_settings(settings_);
 }

@@ -10,6 +10,8 @@ namespace {
 /// Each piece of work takes at least this long of its disk's air, so that few threads are woken, and
 /// enough pages are coded side by side.
 constexpr Duration kLeastWork = std::chrono::milliseconds(25);
+/// More than this in one piece of work would save little.
+constexpr std::size_t kPagesSideBySide = 64;
 
 /// About the most that a slow link has on their way, where that is more than a sector of the disk.
 constexpr PageNumber kPagesInFlight = 4;
@@ -141,12 +143,14 @@ void PageDisks::cut_page(Disk disk, std::size_t frame_bytes) {
   }
 }
 
-FrameWork PageDisks::next_slices(Disk disk, Instant now, std::size_t frame_bytes) {
+FrameWork PageDisks::next_slices(Disk disk, Instant now, std::size_t frame_bytes, double most_scale) {
   auto& [cursor, meter, sweep, slices, unsent, lap] = turning_[disk];
   std::map<GroupIndex, GroupCoder> coders;
   std::vector<SliceToWrite> parts;
   double bytes = 0;
-  while (bytes < air_[disk] * seconds(kLeastWork) && is_due(disk, now)) {
+  const double least = air_[disk] * seconds(kLeastWork);
+  for (std::size_t pages = 0;
+       bytes < least * (pages < kPagesSideBySide ? most_scale : 1) && is_due(disk, now);) {
     if (slices.empty()) cut_page(disk, frame_bytes);
     if (store::PagePointer page = store_.page(cursor.page()); page && !slices.empty()) {
       const auto [group, slice] = slices.front();
@@ -160,6 +164,7 @@ FrameWork PageDisks::next_slices(Disk disk, Instant now, std::size_t frame_bytes
     }
     if (!slices.empty()) slices.pop_front();
     if (!slices.empty()) continue;
+    ++pages;
     sweep.given(cursor.page(), now);
     cursor.advance(store_.page_count(), now);
   }
@@ -181,7 +186,7 @@ FrameWork PageDisks::next_rows(Instant now, std::size_t frame_bytes) {
       row_bytes * static_cast<double>(count)};
 }
 
-std::optional<FrameWork> PageDisks::next(Instant now, std::size_t frame_bytes) {
+std::optional<FrameWork> PageDisks::next(Instant now, std::size_t frame_bytes, double most_scale) {
   std::optional<Disk> next;
   for (const Disk disk : {kQuickDisk, kFlatDisk, kRowDisk}) {
     if (is_due(disk, now) && (!next || served_[disk] < served_[*next])) next = disk;
@@ -190,7 +195,8 @@ std::optional<FrameWork> PageDisks::next(Instant now, std::size_t frame_bytes) {
   // A disk that had nothing to air does not make up for that later.
   const double level = served_[*next];
   for (double& served : served_) served = std::max(served - level, 0.0);
-  FrameWork work = *next == kRowDisk ? next_rows(now, frame_bytes) : next_slices(*next, now, frame_bytes);
+  FrameWork work =
+      *next == kRowDisk ? next_rows(now, frame_bytes) : next_slices(*next, now, frame_bytes, most_scale);
   served_[*next] += work.expected_bytes / air_[*next];
   return work;
 }

@@ -37,8 +37,9 @@ class PageDisks {
   /// Leaves out what was given out from `unsure_from` on.
   void mark(Bookmark& bookmark, Instant unsure_from) const;
 
-  /// What is due next, if anything is. No frame is to be much larger than `frame_bytes`.
-  std::optional<FrameWork> next(Instant now, std::size_t frame_bytes);
+  /// What is due next, if anything is. No frame is to be much larger than `frame_bytes`. To have enough pages
+  /// side by side, it may take up to `most_scale` times the usual air.
+  std::optional<FrameWork> next(Instant now, std::size_t frame_bytes, double most_scale = 1);
   /// Call with each frame that such work gave.
   void coded(ByteView frame);
   /// Call when a page's last frame in a group has left. The cycle is measured by this.
@@ -79,7 +80,7 @@ class PageDisks {
   /// Counts no wait for the pages that may leave between a bookmark and the loss of its sender.
   [[nodiscard]] TurnMeter meter_without_next_pages(Disk disk) const;
   void cut_page(Disk disk, std::size_t frame_bytes);
-  [[nodiscard]] FrameWork next_slices(Disk disk, Instant now, std::size_t frame_bytes);
+  [[nodiscard]] FrameWork next_slices(Disk disk, Instant now, std::size_t frame_bytes, double most_scale);
   [[nodiscard]] FrameWork next_rows(Instant now, std::size_t frame_bytes);
 
   const store::Store& store_;

@@ -19,8 +19,11 @@ bool is_part_of(ByteView record, const wire::ReportFrame& frame) {
 
 }  // namespace
 
-BySection<std::size_t> ReportJournal::add(Version version, const BySection<Bytes>& bodies, Instant now) {
-  Entry& entry = entries_.emplace_back(Entry{.version = version, .committed = now, .starts = ends_});
+BySection<std::size_t> ReportJournal::add(Version version, const BySection<Bytes>& bodies, Instant now,
+                                          std::size_t logged) {
+  Entry& entry = entries_.emplace_back(
+      Entry{.version = version, .committed = now, .starts = ends_, .logged_before = logged_});
+  logged_ += logged;
   BySection<std::size_t> sizes{};
   for (const Section section : kSections) {
     entry.records[section] = repair::make_record(version, bodies[section]);
@@ -35,9 +38,21 @@ BySection<std::size_t> ReportJournal::add(Version version, const BySection<Bytes
   return sizes;
 }
 
+void ReportJournal::forget_before(Version first, std::size_t spared, Instant now) {
+  while (entries_.size() > 1 && entries_.front().version < first &&
+         now - entries_.front().committed > kOnAirDeadline && bytes_from(entries_[1].version) > spared)
+    entries_.pop_front();
+}
+
+std::uint64_t ReportJournal::logged_from(Version version) const {
+  const Entry* entry = from(version);
+  return entry != nullptr ? logged_ - entry->logged_before : 0;
+}
+
 const ReportJournal::Entry* ReportJournal::from(Version version) const {
-  const auto found = std::ranges::lower_bound(entries_, version, {}, &Entry::version);
-  return found == entries_.end() ? nullptr : &*found;
+  // The sender asks for each packet, and nearly always for a report that has yet to come.
+  if (entries_.empty() || version > entries_.back().version) return nullptr;
+  return &*std::ranges::lower_bound(entries_, version, {}, &Entry::version);
 }
 
 std::size_t ReportJournal::bytes_from(Version version) const {

@@ -15,10 +15,15 @@ class ReportJournal {
     Instant committed;
     BySection<Bytes> records;
     BySection<std::int64_t> starts{};  ///< Counted from the journal's first record ever.
+    std::uint64_t logged_before = 0;   ///< The bytes of changes in the log, counted likewise.
   };
 
-  /// Takes the next version's sections, and returns their sizes in the streams.
-  BySection<std::size_t> add(Version version, const BySection<Bytes>& bodies, Instant now);
+  /// Takes the next version's sections, and returns their sizes in the streams. Its changes took `logged`
+  /// bytes in the log.
+  BySection<std::size_t> add(Version version, const BySection<Bytes>& bodies, Instant now,
+                             std::size_t logged = 0);
+  /// Drops the reports before `first` that are past their deadline, as far as that leaves `spared` bytes.
+  void forget_before(Version first, std::size_t spared, Instant now);
 
   /// Learns where the sender has put a report, so as to go on with its streams. If it has coded the report
   /// otherwise, those streams cannot be continued.
@@ -38,10 +43,13 @@ class ReportJournal {
   [[nodiscard]] const Entry* from(Version version) const;
   /// The bytes of that entry and all later ones.
   [[nodiscard]] std::size_t bytes_from(Version version) const;
+  /// What their changes took in the log.
+  [[nodiscard]] std::uint64_t logged_from(Version version) const;
 
  private:
   std::deque<Entry> entries_;
   BySection<std::int64_t> ends_{};
+  std::uint64_t logged_ = 0;
   std::optional<wire::StreamId> stream_;
   BySection<std::int64_t> origins_{};
   BySection<bool> placed_{};  ///< Whether each origin is known.

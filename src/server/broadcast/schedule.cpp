@@ -15,8 +15,12 @@ constexpr Duration kWindowPeriod = 2s;
 constexpr PageNumber kPagesInWindow = 4096;
 /// Of the most that models may take.
 constexpr double kCheapModelsShare = 0.1;
-/// How much air is being coded at any time.
+/// How much air is being coded at any time, on a link of up to kRateForShortJobs.
 constexpr Duration kCodingLead = 60ms;
+/// A faster one is short of processor time, and a page takes a quarter as much when many are coded together.
+/// So its jobs and its lead grow with its rate, up to so many times.
+constexpr double kRateForShortJobs = 50e6;
+constexpr double kMostJobScale = 8;
 /// A use that is further behind than this does not try to catch up.
 constexpr Duration kMostLag = 1s;
 
@@ -67,23 +71,28 @@ void Schedule::start(const Bookmark& bookmark, Instant now) {
   history_.resume_after(bookmark.old_values);
 }
 
+Instant Schedule::picked_by(Instant time) const {
+  // A burst of reports leaves the pages less air, so a long lead may take several times as long to leave.
+  const Duration lag = job_scale_ > 1 ? coding_lag_ : Duration();
+  return time - kCodingLead - std::max(from_seconds(seconds(kCodingLead) * (2 * job_scale_ - 1)), lag);
+}
+
 void Schedule::interrupted(Instant since) {
   coding_.clear();
   hot_.interrupted();
   frames_.clear();
-  disks_.retract_since(since - 2 * kCodingLead);
-  history_.resume_after(history_.aired_by(since - 2 * kCodingLead));
+  disks_.retract_since(picked_by(since));
+  history_.resume_after(history_.aired_by(picked_by(since)));
+  coding_lag_ = {};
 }
 
 Bookmark Schedule::bookmark(Instant unsure_from) const {
-  Bookmark bookmark{.old_values = history_.aired_by(unsure_from - 2 * kCodingLead)};
-  disks_.mark(bookmark, unsure_from - 2 * kCodingLead);
+  Bookmark bookmark{.old_values = history_.aired_by(picked_by(unsure_from))};
+  disks_.mark(bookmark, picked_by(unsure_from));
   return bookmark;
 }
 
-bool Schedule::swept(Instant unsure_from, Instant now) {
-  return disks_.swept(unsure_from - 2 * kCodingLead, now);
-}
+bool Schedule::swept(Instant unsure_from, Instant now) { return disks_.swept(picked_by(unsure_from), now); }
 
 void Schedule::replan(Instant now, const AirSettings& settings, AirLoad load, bool sending) {
   const Duration elapsed = now - std::exchange(planned_, now);
@@ -114,6 +123,8 @@ void Schedule::replan(Instant now, const AirSettings& settings, AirLoad load, bo
   plan_ = plan_air(settings, load);
 
   free_air_ = load.free;
+  job_scale_ =
+      std::clamp(static_cast<double>(settings.rate_bits_per_second) / kRateForShortJobs, 1.0, kMostJobScale);
   disks_.follow(plan_);
   // With few pages, every wait may have only just begun. The last turn stands for as long as the link alone
   // makes the next one take.
@@ -135,19 +146,19 @@ void Schedule::ready(Use use, Bytes frame) {
 }
 
 void Schedule::give_out(Use use, FrameWork work) {
-  coding_.push_back({use, work.expected_bytes, {executor_, std::move(work.code)}});
+  coding_.push_back({use, work.expected_bytes, prepared_, {executor_, std::move(work.code)}});
 }
 
 void Schedule::work_ahead(Instant now, std::size_t target_bytes) {
   double ahead = 0;
   for (const Queued& queued : coding_) ahead += queued.expected_bytes;
-  while (frames_.empty() && ahead < free_air_ * seconds(kCodingLead)) {
+  while (frames_.empty() && ahead < free_air_ * seconds(kCodingLead) * job_scale_) {
     auto* const next = std::ranges::min_element(uses_.begin(), &uses_[kPages], {}, &Account::due);
     const std::size_t given = coding_.size();
     if (next->due <= now) {
       next->due = std::max(next->due, now - kMostLag) +
                   serve(static_cast<Use>(next - uses_.begin()), now, target_bytes);
-    } else if (std::optional<FrameWork> work = disks_.next(now, target_bytes)) {
+    } else if (std::optional<FrameWork> work = disks_.next(now, target_bytes, job_scale_)) {
       give_out(kPages, std::move(*work));
     } else {
       return;
@@ -156,9 +167,11 @@ void Schedule::work_ahead(Instant now, std::size_t target_bytes) {
   }
 }
 
-bool Schedule::next_frame(Instant now, std::size_t target_bytes, Bytes& frame) {
-  if (models_.count() == 0) return false;
-  if (frames_.empty()) work_ahead(now, target_bytes);
+void Schedule::prepare_frames(Instant now, std::size_t target_bytes) {
+  if (models_.count() == 0) return;
+  prepared_ = now;
+  work_ahead(now, target_bytes);
+  if (!coding_.empty()) coding_lag_ = now - coding_.front().picked;
   for (; frames_.empty() && !coding_.empty() && coding_.front().frames.done(); coding_.pop_front()) {
     Queued& queued = coding_.front();
     double bytes = 0;
@@ -169,6 +182,9 @@ bool Schedule::next_frame(Instant now, std::size_t target_bytes, Bytes& frame) {
     }
     if (queued.use == kHot) hot_.coded(queued.expected_bytes, bytes);
   }
+}
+
+bool Schedule::take_frame(Bytes& frame) {
   if (frames_.empty()) return false;
   frame = std::move(frames_.front());
   frames_.pop_front();

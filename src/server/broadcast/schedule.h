@@ -18,10 +18,11 @@ class Schedule {
                                                                 "history", "history_repeats", "pages"};
 
   /// `store` and `clock` must outlive it.
-  Schedule(const store::Store& store, const OnAirClock& clock, const Executor& executor)
+  Schedule(const store::Store& store, const OnAirClock& clock, const Executor& executor,
+           std::shared_ptr<ModelShelf> shelf)
       : store_(store),
         executor_(executor),
-        models_(store, executor),
+        models_(store, executor, std::move(shelf)),
         disks_(store, models_, clock),
         history_(executor) {}
 
@@ -37,8 +38,11 @@ class Schedule {
   /// `load` gives the link, the reports and what terminals need for packets. The schedule knows the rest.
   void replan(Instant now, const AirSettings& settings, AirLoad load, bool sending);
 
-  /// Gives the next frame, of up to about `target_bytes`, or false if none is ready.
-  bool next_frame(Instant now, std::size_t target_bytes, Bytes& frame);
+  /// Call when it has no frame. It readies the next ones, of up to about `target_bytes`, if they are coded.
+  void prepare_frames(Instant now, std::size_t target_bytes);
+  /// These two need no store, so that pages go on airing while a version is applied.
+  [[nodiscard]] bool has_frame() const { return !frames_.empty(); }
+  bool take_frame(Bytes& frame);
 
   /// Call when the last of those frames for a page has really left.
   void sent(GroupIndex group, PageNumber page) { disks_.sent(group, page); }
@@ -51,6 +55,7 @@ class Schedule {
   void describe(wire::BeaconFrame& beacon) const;
   [[nodiscard]] bool airs_all_old_values() const { return plan_.history.groups == ~GroupSet{0}; }
   [[nodiscard]] report_codec::Forms report_forms() const;
+  Models& models() { return models_; }
   [[nodiscard]] const Outlook& outlook() const { return plan_.outlook; }
   /// A burst of old values may outlast the changes by which they are planned.
   [[nodiscard]] double upkeep() const { return std::max(plan_.upkeep, uses_[kHistory].meter.per_second()); }
@@ -69,9 +74,12 @@ class Schedule {
   struct Queued {
     Use use = kPages;
     double expected_bytes = 0;
+    Instant picked;
     Job<std::vector<Bytes>> frames;
   };
 
+  /// What was picked before this had been given by `time`.
+  [[nodiscard]] Instant picked_by(Instant time) const;
   /// Gives out coding until enough is under way to keep the link busy.
   void work_ahead(Instant now, std::size_t target_bytes);
   /// Each of these starts what is next, and returns the time until its next turn.
@@ -100,6 +108,9 @@ class Schedule {
   Duration cycle_ = kMinCycle;
   Duration model_period_{};
   double free_air_ = 1;
+  double job_scale_ = 1;  ///< A fast link has longer jobs, and codes further ahead.
+  Instant prepared_;
+  Duration coding_lag_{};  ///< How long the frames being given had waited since they were picked.
 
   std::size_t window_cursor_ = 0;
 };

@@ -174,6 +174,16 @@ TEST_F(SharedLink, AFloodInOneChannelNeitherRefusesNorDelaysNorStarvesAnother) {
   EXPECT_GT(share(kShares, 8s), 0.15) << "its pages go on turning";
 }
 
+TEST_F(SharedLink, TheChannelsTogetherKeepWhatMayBeReplayedAndLittleMore) {
+  settings.terminal_cache_bytes = 8'000'000;
+  start();
+  run(50s, {kVersionBytes * 4 / 10, kVersionBytes * 3 / 10});
+  std::uint64_t kept = 0;
+  for (const ChannelIndex channel : stores->channels()) kept += (*multiplex)[channel].logged_from(0);
+  EXPECT_GT(kept, kReplayableBytes);
+  EXPECT_LT(kept, kReplayableBytes + 2'000'000);
+}
+
 TEST_F(SharedLink, TwoFloodsGetEqualAir) {
   start();
   run(6s, {kVersionBytes, 4 * kVersionBytes});

@@ -6,6 +6,7 @@
 #include "base/os/clock.h"
 #include "base/os/huge_pages.h"
 #include "base/record/version_pace.h"
+#include "server/node/saved_models.h"
 #include "server/sequencer/timing.h"
 
 namespace kestrel::node {
@@ -118,6 +119,22 @@ void save_what_was_heard(NodeContext& node, const std::stop_token& stop) {
   }
 }
 
+void keep_models_saved(NodeContext& node, const std::stop_token& stop) {
+  constexpr Duration kInterval = std::chrono::seconds(10);
+  for (Bytes saved; !os::stopped_during(kInterval, stop);) {
+    Bytes models;
+    node.transmitter.with_multiplex(
+        [&](broadcast::Multiplex& multiplex) { models = models_to_save(multiplex); });
+    if (models.empty() || models == saved) continue;
+    try {
+      write_saved_models(node.config.data_folder, models);
+      saved = std::move(models);
+    } catch (const std::system_error& error) {
+      node.warnings.warn("cannot save the models: " + error.code().message());
+    }
+  }
+}
+
 }  // namespace
 
 BackgroundTasks::BackgroundTasks(NodeContext& node)
@@ -128,6 +145,7 @@ BackgroundTasks::BackgroundTasks(NodeContext& node)
   threads_.emplace_back([&node](const std::stop_token& stop) { keep_store_in_huge_pages(node, stop); });
   threads_.emplace_back([&node](const std::stop_token& stop) { settle_batches(node.forwarder, stop); });
   threads_.emplace_back([&node](const std::stop_token& stop) { save_what_was_heard(node, stop); });
+  threads_.emplace_back([&node](const std::stop_token& stop) { keep_models_saved(node, stop); });
 }
 
 }  // namespace kestrel::node

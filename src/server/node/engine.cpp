@@ -1,6 +1,7 @@
 #include "server/node/engine.h"
 
 #include "base/os/clock.h"
+#include "server/node/saved_models.h"
 #include "server/sequencer/capacity.h"
 
 namespace kestrel::node {
@@ -63,13 +64,21 @@ void Engine::carry_out(engine::Effects effects) {
   }
 }
 
+void Engine::take_saved_models() {
+  const Bytes models = read_saved_models(node_.config.data_folder);
+  node_.transmitter.with_multiplex(
+      [&](broadcast::Multiplex& multiplex) { restore_models(multiplex, models); });
+}
+
 engine::Effects Engine::perform(const engine::LoadCheckpoint& errand) {
   const bool loaded = node_.checkpoints.load(node_.state_machine, errand);
+  if (loaded) take_saved_models();
   return core_.checkpoint_loaded(loaded, os::local_now());
 }
 
 engine::Effects Engine::perform(const engine::FetchCheckpoint& errand) {
   const bool fetched = node_.checkpoints.fetch(node_.state_machine, errand.servers, stop_, errand.log);
+  if (fetched) take_saved_models();
   return core_.checkpoint_fetched(fetched, os::local_now());
 }
 

@@ -16,6 +16,7 @@ class Engine {
  private:
   void run(const std::stop_token& stop);
   void stop_following();
+  void take_saved_models();
   void wait_for_step();
   /// Also carries out the effects of the answers to its errands.
   void carry_out(engine::Effects effects);
