@@ -26,6 +26,7 @@ void BulkStreams::plan(double packets_per_second, const BulkPlan& plan, const Bl
 }
 
 double BulkStreams::sums_per_row(std::size_t stream) const {
+  if (stream == wire::kLiveStream) return 0;  // It is no longer used.
   return streams_.empty() ? plan_.streams[stream].loss : streams_[stream].sums_per_row();
 }
 
