@@ -44,14 +44,6 @@ Schema extended_by_drop_mark(Schema schema) {
   return schema;
 }
 
-std::optional<GroupIndex> added_mark_group(const Schema& schema) {
-  const std::optional<FieldIndex> mark = drop_mark_of(schema);
-  for (std::size_t group = kFirstGroup + 1; mark && group < schema.groups.size(); ++group) {
-    if (schema.groups[group] == std::vector{*mark}) return static_cast<GroupIndex>(group);
-  }
-  return std::nullopt;
-}
-
 std::int64_t mark_of_day(std::chrono::sys_days day) {
   const std::chrono::year_month_day date(day);
   return std::int64_t{static_cast<int>(date.year())} * 10'000 +

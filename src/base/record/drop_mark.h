@@ -21,8 +21,6 @@ Schema with_drop_mark(Schema schema);
 /// For a running feed, whose groups cannot change: the next version, with the mark as a group of its own.
 /// It throws likewise.
 Schema extended_by_drop_mark(Schema schema);
-/// That group, if the schema has it. It airs and is cached with the prices, since every valuation reads it.
-std::optional<GroupIndex> added_mark_group(const Schema& schema);
 
 std::int64_t mark_of_day(std::chrono::sys_days day);
 /// None if the number is no date.

@@ -2,8 +2,6 @@
 
 #include <bit>
 
-#include "base/record/drop_mark.h"
-
 namespace kestrel::broadcast {
 namespace {
 
@@ -15,6 +13,13 @@ constexpr std::size_t kPagesSideBySide = 64;
 
 /// About the most that a slow link has on their way, where that is more than a sector of the disk.
 constexpr PageNumber kPagesInFlight = 4;
+
+/// Each byte of the quick disk airs several times in a cycle, at the expense of every wait for whole records.
+/// So later groups join it only up to these shares of a cache: those that a total waits for, and names.
+constexpr double kShareForNeeded = 1.0 / 4;
+constexpr double kShareForShown = 1.0 / 16;
+/// A group leaves it only once it passes that by so much.
+constexpr double kSlackToStay = 1.25;
 
 constexpr std::array kTurningDisks{kQuickDisk, kFlatDisk};
 
@@ -41,13 +46,25 @@ void PageDisks::overheard(const wire::Frame& frame, std::size_t frame_bytes) {
 
 Disk PageDisks::disk_of(GroupIndex group) const {
   if (rows_.carries(group)) return kRowDisk;
-  return group <= kFirstGroup || group == mark_group_ ? kQuickDisk : kFlatDisk;
+  return (quick_groups_ & only(group)) != 0 ? kQuickDisk : kFlatDisk;
+}
+
+void PageDisks::choose_quick_groups(double cache_bytes) {
+  valued_ = ValuedGroups(store_.schema());
+  std::vector<double> bytes = group_bytes_;
+  for (std::size_t group = 0; group < bytes.size(); ++group) {
+    if ((quick_groups_ & only(group)) != 0) bytes[group] /= kSlackToStay;
+    if (group <= kFirstGroup) bytes[group] = 0;  // They are on it whatever they take.
+  }
+  quick_groups_ = groups_of(kFirstSection) |
+                  (valued_.within(cache_bytes * kShareForNeeded, bytes) & valued_.needed()) |
+                  valued_.within(cache_bytes * kShareForShown, bytes);
 }
 
 ByDisk<double> PageDisks::take_stock(Duration elapsed, const AirSettings& settings) {
   rows_.settle(elapsed);
-  mark_group_ = added_mark_group(store_.schema());
   group_bytes_ = sizes_.by_group();
+  choose_quick_groups(static_cast<double>(settings.terminal_cache_bytes));
   disk_bytes_ = {};
   for (std::size_t index = 0; index < group_bytes_.size(); ++index) {
     const auto group = static_cast<GroupIndex>(index);
@@ -257,13 +274,15 @@ bool PageDisks::swept(Instant unsure_from, Instant now) {
 
 std::vector<wire::DiskPlan> PageDisks::describe() const {
   std::vector<wire::DiskPlan> disks;
+  // Terminals need to know the size of each group that they would keep longest.
+  const GroupSet shared = groups_of(kOtherSection) & ~valued_.all();
   for (std::size_t index = 0; index < group_bytes_.size(); ++index) {
     const auto group = static_cast<GroupIndex>(index);
     const Disk disk = disk_of(group);
     using enum wire::DiskPlan::Kind;
     auto plan = std::ranges::find_if(disks, [&](const wire::DiskPlan& other) {
-      GroupSet groups = other.groups & groups_of(kOtherSection);
-      return groups != 0 && disk_of(take_lowest(groups)) == disk;
+      GroupSet groups = other.groups & shared;
+      return groups != 0 && (shared & only(group)) != 0 && disk_of(take_lowest(groups)) == disk;
     });
     if (plan == disks.end())
       plan = disks.insert(plan, {.kind = disk == kRowDisk ? kRows : kPages, .period = periods_[disk]});

@@ -1,6 +1,7 @@
 // The disks of current values: how far each has turned, and what airs next.
 #pragma once
 
+#include "base/record/valued_fields.h"
 #include "server/broadcast/air_plan.h"
 #include "server/broadcast/bookmark.h"
 #include "server/broadcast/disk_cursor.h"
@@ -74,6 +75,8 @@ class PageDisks {
     Lap lap;
   };
 
+  /// Has what a valuation reads air with the prices, as far as that is cheap.
+  void choose_quick_groups(double cache_bytes);
   [[nodiscard]] Disk disk_of(GroupIndex group) const;
   [[nodiscard]] std::vector<Disk> disks_by_group() const;
   [[nodiscard]] bool is_due(Disk disk, Instant now) const;
@@ -97,7 +100,8 @@ class PageDisks {
   Instant rows_swept_by_ = Instant::max();
 
   std::vector<double> group_bytes_;
-  std::optional<GroupIndex> mark_group_;  ///< See added_mark_group.
+  ValuedGroups valued_;
+  GroupSet quick_groups_ = groups_of(kFirstSection);
   ByDisk<double> disk_bytes_{};
   ByDisk<double> air_{};
   ByDisk<Duration> periods_{};

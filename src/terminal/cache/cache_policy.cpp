@@ -40,6 +40,9 @@ constexpr double kHoldShareOverPrices = 1.0 / 2;
 constexpr double kHoldShareOverKeys = 1.0 / 3;
 /// In each section, ahead even of arriving packets. Letting so few go would end snapshots and free little.
 constexpr double kHoldShareOverPackets = 1.0 / 16;
+/// In each section, ahead of any page, for a snapshot that is waiting. A whole wait's reports would evict
+/// half of the pages, and so lengthen every other wait. See journal/waiting-snapshots.md.
+constexpr double kWaitingHoldShare = 1.0 / 16;
 constexpr double kOldValuesShare = 1.0 / 4;
 /// Each section's repair window, in a cache that is less than the second share of what the feed expects.
 constexpr double kWindowShare = 1.0 / 6;
@@ -51,6 +54,35 @@ std::size_t share_of(std::size_t bytes, double share) {
 
 }  // namespace
 
+GroupSet CachePolicy::price_groups() const {
+  const wire::DiskPlan& first = disks_.plan(kFirstGroup);
+  GroupSet groups = only(kFirstGroup);
+  for (GroupSet left = valued_.needed(); left != 0;) {
+    const GroupIndex group = take_lowest(left);
+    const wire::DiskPlan& plan = disks_.plan(group);
+    if (plan.period == first.period && plan.bytes <= first.bytes) groups |= only(group);
+  }
+  return groups;
+}
+
+GroupSet CachePolicy::valued_groups(std::size_t share) const {
+  if (valued_.all() == 0) return 0;
+  std::array<double, kMaxGroups> bytes{};
+  for (std::size_t group = 0; group < layout_.group_count(); ++group) {
+    const wire::DiskPlan& plan = disks_.plan(static_cast<GroupIndex>(group));
+    bytes[group] = plan.kind == wire::DiskPlan::Kind::kPages ? static_cast<double>(plan.bytes) : INFINITY;
+  }
+  return valued_.within(
+      static_cast<double>(std::min(share, share_of(cache_bytes_, ValuedGroups::kMostOfCache))), bytes);
+}
+
+std::size_t CachePolicy::valued_bytes() const {
+  std::size_t bytes = 0;
+  for (GroupSet groups = valued_groups(cache_bytes_); groups != 0;)
+    bytes += disks_.plan(take_lowest(groups)).bytes;
+  return bytes;
+}
+
 GroupSet CachePolicy::groups_with_room() const {
   GroupSet with_room = 0;
   std::uint64_t bytes = 0;
@@ -60,7 +92,7 @@ GroupSet CachePolicy::groups_with_room() const {
     bytes += plan.bytes;
     if (bytes >= share_ || plan.kind != wire::DiskPlan::Kind::kPages) return with_room;
     if (group <= kFirstGroup) with_room |= only(group);
-    if (group == kFirstGroup) with_room |= with_prices_;
+    if (group == kFirstGroup) with_room |= valued_groups(share_);
   }
   return layout_.all_groups();
 }
@@ -143,8 +175,11 @@ Version CachePolicy::spare_through(Section section, Keep keep) const {
   const ReportRing& ring = rings_[section];
   if (keep == Keep::kNothing) return ring.head();
   const Version lag = std::max(static_cast<Version>(lag_[section]), disks_.versions_in(kUsualPageLag));
-  const Version through = ring.head() - std::min(ring.head(), lag);
+  Version through = ring.head() - std::min(ring.head(), lag);
   if (keep == Keep::kForPagesInFlight) return through;
+  for (const WaitingSnapshot& snapshot : waiting_) {
+    if (snapshot.followed[section] >= ring.tail()) through = std::min(through, snapshot.followed[section]);
+  }
   if (keep == Keep::kForSnapshots) return std::min(through, oldest_hold(section));
   return std::min({through, oldest_hold(section), ring.last_before_window()});
 }
@@ -333,6 +368,17 @@ void CachePolicy::give_up_holds(double share) {
   }
 }
 
+void CachePolicy::give_up_waiting_holds(Section section) {
+  while (is_over() && held_bytes(section) > share_of(share_, kWaitingHoldShare)) {
+    const Version hold = oldest_hold(section);
+    // Another snapshot at the same version may have paused.
+    if (std::ranges::count(waiting_, hold, &WaitingSnapshot::version) < std::ranges::count(holds_, hold))
+      return;
+    holds_from_[section] = hold + 1;
+    trim(section);
+  }
+}
+
 void CachePolicy::make_way_for_prices() {
   give_up_holds(kHoldShareOverPrices);
   // The rest costs snapshots and whole records dearly, so it is done only where prices would then fit well.
@@ -375,11 +421,18 @@ void CachePolicy::give_up(Saving saving, std::size_t bytes, Instant now) {
       return;
     case Saving::kHoles:
       return close_holes(now);
+    case Saving::kWaitingSnapshots:
+      for (const Section section : kSections) give_up_waiting_holds(section);
+      return;
     case Saving::kOtherPages:
-      return evict(groups_of(kOtherSection) & ~with_prices_, now);
+      return evict(groups_of(kOtherSection) & ~valued_groups(share_) & ~price_groups(), now);
+    case Saving::kValuedPages:
+      evict(valued_.all() & ~valued_.needed(), now);
+      if ((valued_groups(share_) & valued_.needed()) != 0) give_up_holds(kHoldShareOverPrices);
+      return evict(valued_.needed() & ~price_groups(), now);
     case Saving::kFirstGroupPages:
       if ((groups_with_room() & only(kFirstGroup)) != 0) make_way_for_prices();
-      return evict(only(kFirstGroup) | with_prices_, now);
+      return evict(price_groups(), now);
     case Saving::kLongRing:
       shorten(kFirstSection, Keep::kForSnapshots, share_of(share_, kWindowShare));
       give_up_holds(kHoldShareOverKeys);

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "base/record/valued_fields.h"
 #include "terminal/cache/heard_disks.h"
 #include "terminal/cache/old_values.h"
 #include "terminal/cache/own_market.h"
@@ -17,6 +18,13 @@ namespace kestrel::core {
 /// However large its models and what is arriving, a terminal has this much for its tables, its latest reports
 /// and what its reads have gathered. With less, none would end.
 inline constexpr std::size_t kLeastRoom = 144'000;
+
+/// A snapshot whose open reads only wait for the air. They follow the reports for their own records, so the
+/// earlier ones would serve only a further step.
+struct WaitingSnapshot {
+  Version version = 0;
+  BySection<Version> followed{};  ///< The reads need the reports after this.
+};
 
 /// A terminal keeps every page that airs. When memory is short it evicts the pages that will air soonest,
 /// since a read waits least for those. `Saving` gives the whole order.
@@ -47,12 +55,18 @@ class CachePolicy {
   void set_lacking_elsewhere(std::size_t bytes) { recoding_.set_lacking_elsewhere(bytes); }
   /// Snapshots are open at these versions. They need the reports and the old values since, and would like the
   /// pages that they can read to stay as they are.
-  void hold_for(std::vector<Version> versions) { holds_ = std::move(versions); }
+  /// Each of `waiting` is also among `versions`.
+  void hold_for(std::vector<Version> versions, std::vector<WaitingSnapshot> waiting = {}) {
+    holds_ = std::move(versions);
+    waiting_ = std::move(waiting);
+  }
 
   /// No recoding starts while this is set.
   void set_short_of_time(bool is_short) { short_of_time_ = is_short; }
-  /// That later group is evicted only with the first.
-  void keep_with_prices(std::optional<GroupIndex> group) { with_prices_ = group ? only(*group) : 0; }
+  /// Those of these groups that fit are evicted only just before the first group.
+  void keep_for_valuations(const ValuedGroups& groups) { valued_ = groups; }
+  /// What they take, if this channel had the whole cache.
+  [[nodiscard]] std::size_t valued_bytes() const;
   [[nodiscard]] OwnMarket& own_market() { return own_market_; }
   /// About how much memory it needs for the other section's pages with that claim.
   [[nodiscard]] std::size_t claimed_bytes(OwnMarket::Claim claim) const {
@@ -97,7 +111,12 @@ class CachePolicy {
   enum class Keep : std::uint8_t { kForSnapshotsAndRepair, kForSnapshots, kForPagesInFlight, kNothing };
 
   [[nodiscard]] bool is_over() const { return memory_bytes() > budget_; }
-  /// The keys, those and the first group, or all groups: the most of these whose pages could all be cached.
+  /// The first group, and the small ones that a total needs and that air with it.
+  [[nodiscard]] GroupSet price_groups() const;
+  /// The valued groups that it would keep with this share of the cache.
+  [[nodiscard]] GroupSet valued_groups(std::size_t share) const;
+  /// The keys, those and the first group and the valued ones, or all groups: the most of these whose pages
+  /// could all be cached.
   [[nodiscard]] GroupSet groups_with_room() const;
   /// The oldest snapshot for which a ring keeps its reports, and the oldest for which pages stay as they are.
   [[nodiscard]] Version oldest_hold(Section section, Version from = 0) const;
@@ -128,6 +147,7 @@ class CachePolicy {
   /// Keeps no reports for the oldest snapshots, until those for the rest take at most this share of the
   /// cache.
   void give_up_holds(double share);
+  void give_up_waiting_holds(Section section);
   /// Gives up the reports of snapshots, and then most of the other section's.
   void make_way_for_prices();
   void close_holes(Instant now);
@@ -153,7 +173,8 @@ class CachePolicy {
   BySection<Version> holds_from_{};      ///< Earlier ones have been given up for want of memory.
   BySection<Version> old_pages_from_{};  ///< Earlier ones hold the ring, but no pages.
   std::set<PageNumber> protected_;
-  GroupSet with_prices_ = 0;
+  ValuedGroups valued_;
+  std::vector<WaitingSnapshot> waiting_;
   BySection<double> lag_{};  ///< In versions: how late pages have lately come.
   bool short_of_time_ = false;
   std::array<std::size_t, 3> claimed_bytes_{};

@@ -17,8 +17,12 @@ enum class Saving : std::uint8_t {
   kHoles,
   /// Equations for lost pages, while an older copy of every page is held.
   kPageRepair,
-  /// Pages of the groups after the first. Of every kind of page, those that air soonest go first.
+  /// The reports that a waiting snapshot holds only in case it has a further step, once they are many.
+  kWaitingSnapshots,
+  /// Pages that no valuation reads. Of every kind of page, those that air soonest go first.
   kOtherPages,
+  /// The rest of the groups after the first: names, and then what a total needs.
+  kValuedPages,
   kFirstGroupPages,
   /// The oldest reports of a long first ring. Few of them touch the keys, so most pages of keys survive.
   kLongRing,

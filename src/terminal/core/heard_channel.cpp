@@ -45,7 +45,8 @@ void HeardChannel::maintain(Instant now) {
 
 void HeardChannel::hold_for_pins() {
   if (LocalCache* cache = tuner_.cache())
-    cache->policy().hold_for(pins_.versions(tuner_.version(), tuner_.beacon().latest));
+    cache->policy().hold_for(pins_.versions(tuner_.version(), tuner_.beacon().latest),
+                             reads_.waiting_snapshots());
 }
 
 bool HeardChannel::has_lost_history(GroupSet groups, Version since) const {
@@ -76,6 +77,7 @@ MemoryNeed HeardChannel::memory_need() const {
     }
     pages.bytes = std::max(pages.bytes, held);
   }
+  need.valued_bytes = cache->policy().valued_bytes();
   need.kept_bytes = cache->policy().claimed_bytes(OwnMarket::Claim::kKept);
   need.favoured_bytes = cache->policy().claimed_bytes(OwnMarket::Claim::kRead);
   return need;

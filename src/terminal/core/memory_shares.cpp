@@ -67,7 +67,12 @@ std::vector<std::size_t> share_memory(std::span<const MemoryNeed> needs, std::si
   double left = grant(logs, grant(fixed, static_cast<double>(limit), shares), shares);
   left = grant(claims_for_pages(needs, kFirstSection), left, shares);
   std::vector<Claim> rest = claims_for_pages(needs, kOtherSection);
-  for (const auto own_bytes : {&MemoryNeed::kept_bytes, &MemoryNeed::favoured_bytes}) {
+  // A valuation waits for its last record, so a part of those pages would be of no use to it.
+  std::size_t valued = 0;
+  for (const MemoryNeed& need : needs) valued += need.valued_bytes;
+  for (const auto own_bytes :
+       {&MemoryNeed::valued_bytes, &MemoryNeed::kept_bytes, &MemoryNeed::favoured_bytes}) {
+    if (own_bytes == &MemoryNeed::valued_bytes && static_cast<double>(valued) > left) continue;
     std::vector<Claim> own = rest;
     for (std::size_t at = 0; at < needs.size(); ++at) {
       own[at].bytes = static_cast<double>(needs[at].*own_bytes);

@@ -1,6 +1,6 @@
 // Shares one memory limit among a terminal's channels. A read waits as long as its worst channel, so the
-// pages that each channel lacks are to take equally long to air. Keys and prices of all come first, and
-// then the desk's own market.
+// pages that each channel lacks are to take equally long to air. Keys and prices of all come first, then
+// the rest of what a valuation reads, and then the desk's own market.
 #pragma once
 
 #include <span>
@@ -20,7 +20,9 @@ struct MemoryNeed {
   std::size_t fixed_bytes = 0;  ///< All that the channel now holds besides pages and `log_bytes`.
   BySection<Pages> pages;
   std::size_t log_bytes = 0;  ///< The reports and old values that it could do without, at a cost.
-  // Of the other section's pages: those under `keep`, and those that are read again and again.
+  // Of the other section's pages: those that valuations read, those under `keep`, and those that are read
+  // again and again.
+  std::size_t valued_bytes = 0;
   std::size_t kept_bytes = 0;
   std::size_t favoured_bytes = 0;
 

@@ -240,6 +240,12 @@ std::optional<Version> PinnedRead::awaited() const {
   return for_keys && awaited_ ? std::min(for_keys, awaited_) : std::max(for_keys, awaited_);
 }
 
+std::optional<BySection<Version>> PinnedRead::followed() const {
+  if (!keys_ || !keys_->done() || !all_fetched() || late_.empty()) return std::nullopt;
+  return BySection<Version>{std::max(version_, rewound_at_[kFirstSection]),
+                            std::max(version_, rewound_at_[kOtherSection])};
+}
+
 void PinnedRead::detach(LocalCache* cache) {
   if (cache != nullptr) {
     if (keys_) keys_->detach(*cache);

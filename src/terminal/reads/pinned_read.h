@@ -35,6 +35,8 @@ class PinnedRead final : public Read {
   }
   /// The first version whose old values it is waiting for, if it is.
   [[nodiscard]] std::optional<Version> awaited() const;
+  /// If it only waits for its late items: how far it has followed each section's reports for them.
+  [[nodiscard]] std::optional<BySection<Version>> followed() const;
 
  private:
   /// An item whose page is later than the version, or is not cached.

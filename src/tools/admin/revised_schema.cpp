@@ -3,10 +3,12 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/record/drop_mark.h"
 #include "base/record/schema_json.h"
 #include "base/record/text.h"
+#include "base/record/valued_fields.h"
 #include "terminal/runtime/translate.h"
 #include "terminal/valuation/pricing_rules.h"
 #include "tools/importer/saved_options.h"
@@ -16,9 +18,19 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-std::vector<Field> without_mark(std::vector<Field> fields) {
-  std::erase_if(fields, [](const Field& field) { return field.name == kDropMarkName; });
-  return fields;
+using Names = std::set<std::string>;
+
+/// The first so many groups after the key's, without the fields that `create` places by itself.
+std::vector<Names> groups_by_name(const Schema& schema, std::size_t count, const Names& placed) {
+  std::vector<Names> groups;
+  for (std::size_t group = kFirstGroup; group <= count && group < schema.groups.size(); ++group) {
+    Names names;
+    for (const FieldIndex field : schema.groups[group]) {
+      if (!placed.contains(schema.fields[field].name)) names.insert(schema.fields[field].name);
+    }
+    if (!names.empty()) groups.push_back(std::move(names));
+  }
+  return groups;
 }
 
 /// A file may predate `add-field`, and may leave the later groups to the product.
@@ -32,12 +44,18 @@ void require_same_layout(const Schema& live, const Schema& given, std::size_t st
   for (const Field& field : given.fields) {
     if (std::ranges::count(live.fields, field) == 0) refuse("the field " + in_quotes(field.name));
   }
-  for (std::size_t group = kFirstGroup; group <= stated_groups && group < given.groups.size(); ++group) {
-    const auto index = static_cast<GroupIndex>(group);
-    if (group >= live.groups.size() || !std::ranges::is_permutation(without_mark(given.fields_of(index)),
-                                                                    without_mark(live.fields_of(index))))
-      refuse(fmt::format("group {}", group));
+  // `create` moves no field out of the first group.
+  Names placed{std::string(kDropMarkName)};
+  const std::vector<GroupIndex> group_of = given.group_by_field();
+  for (const Schema* schema : {&live, &given}) {
+    for (const FieldIndex field : ValuedFields(*schema).all()) {
+      const std::string& name = schema->fields[field].name;
+      if (const auto own = given.find(name); !own || group_of[*own] > kFirstGroup) placed.insert(name);
+    }
   }
+  const std::vector<Names> stated = groups_by_name(given, stated_groups, placed);
+  const auto other = std::ranges::mismatch(stated, groups_by_name(live, kMaxGroups, placed)).in1;
+  if (other != stated.end()) refuse(fmt::format("group {}", group_of[given.find(*other->begin()).value()]));
 }
 
 std::vector<std::string> prefixes_of(const ChannelTable& table, std::string_view name) {

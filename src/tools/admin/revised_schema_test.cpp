@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "base/record/valued_fields.h"
+
 namespace kestrel::admin {
 namespace {
 
@@ -45,6 +47,14 @@ TEST(RevisedSchema, RefusesRulesAndOptionsThatCouldNotBeUsed) {
   EXPECT_THAT(refusal(R"({"price": "bid"})"), HasSubstr("neither"));
   EXPECT_THAT(refusal("[1]"), HasSubstr("must be a JSON object"));
   EXPECT_THAT(refusal("{"), HasSubstr("not JSON"));
+}
+
+TEST(RevisedSchema, TakesTheFileWhoseGroupsCreateRearranged) {
+  const std::string file = schema_text(
+      2, R"("groups": [["bid"], ["last", "name"]], "valuation": {"price": "last", "name": "name"})");
+  const Schema created = with_valued_groups(schema_from_json(file));
+  ASSERT_NE(created, schema_from_json(file));
+  EXPECT_EQ(revised_schema(created, file), created);
 }
 
 TEST(RevisedSchema, RefusesANewScaleOrGrouping) {

@@ -8,6 +8,7 @@
 #include "base/record/drop_mark.h"
 #include "base/record/schema_json.h"
 #include "base/record/text.h"
+#include "base/record/valued_fields.h"
 #include "server/store/store_builder.h"
 #include "tools/cli/air_flags.h"
 #include "tools/cli/import_flags.h"
@@ -172,6 +173,8 @@ Market MarketFlags::read(const broadcast::AirSettings& air) const {
     const std::string import = market.schema.import;
     market.schema = importer::schema_for_records(schema_json, market.records, air.terminal_cache_bytes);
     market.schema.import = import;
+  } else {
+    market.schema = with_valued_groups(std::move(market.schema));
   }
   market.schema = with_drop_mark(std::move(market.schema));
   importer::check_saved_options(market.schema);

@@ -5,6 +5,7 @@
 
 #include "base/record/grouping.h"
 #include "base/record/limits.h"
+#include "base/record/valued_fields.h"
 #include "format/page_training/field_words.h"
 #include "format/page_training/page_trainer.h"
 #include "server/store/page.h"
@@ -156,14 +157,17 @@ void add_words(Schema& schema, const RecordSet& records, std::size_t cache_bytes
 
 Schema schema_for_records(std::string_view json, const RecordSet& records, std::size_t cache_bytes) {
   const std::vector<Row> rows = grouping_sample(records);
-  Schema apart = schema_from_json(json, rows);
+  const auto grouped = [&](const Crowding& crowding) {
+    return with_valued_groups(schema_from_json(json, rows, crowding));
+  };
+  Schema apart = grouped({});
   const auto cache = static_cast<double>(cache_bytes);
   if (records.size() < 2 * kLoadedSlotsPerPage ||
       plain_record_bytes(rows) * static_cast<double>(records.size()) < kComfortableShare * cache)
     return apart;
 
-  const Schema joined = schema_from_json(json, rows, {.followers = true});
-  const Schema linked = schema_from_json(json, rows, {.links = link_fields(apart, rows, records)});
+  const Schema joined = grouped({.followers = true});
+  const Schema linked = grouped({.links = link_fields(apart, rows, records)});
   const GroupSizes sizes(std::array<const Schema*, 3>{&apart, &joined, &linked}, records);
   const double excess = sizes.bytes(apart) - kComfortableShare * cache;
   if (excess <= 0) return apart;

@@ -154,6 +154,19 @@ broadcast::Outlook outlook_of(Rehearsal& rehearsal, broadcast::AirSettings setti
   return multiplex.status(broadcast::channels_of(kind, multiplex.stores().schema().channels)).outlook;
 }
 
+std::optional<ValuationExcess> first_excess(const broadcast::Multiplex& multiplex,
+                                            const broadcast::AirSettings& settings) {
+  const ChannelTable& table = multiplex.stores().schema().channels;
+  for (const broadcast::TerminalKind& kind : broadcast::terminal_kinds(settings, table)) {
+    const ChannelSet heard = broadcast::channels_of(kind, table);
+    std::vector<wire::DiskPlan> disks;
+    for (const ChannelIndex channel : heard)
+      std::ranges::copy(multiplex[channel].status().disks, std::back_inserter(disks));
+    if (auto excess = valuation_excess(multiplex.stores(), heard, disks, kind.cache_bytes)) return excess;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Forecast forecast(store::ChannelStores store, broadcast::AirSettings settings, const Traffic& traffic,
@@ -175,6 +188,7 @@ Forecast forecast(store::ChannelStores store, broadcast::AirSettings settings, c
                .market_bytes = air.market_bytes(),
                .overloaded = rehearsal.overloaded(),
                .cycle = planned_cycle(air)};
+  all.valuation_excess = first_excess(rehearsal.multiplex(), settings);
   for (const ChannelIndex channel : channels) {
     const ChannelForecast own = rehearsal.of_channel(channel);
     all.change_bits_per_second += own.change_bits_per_second;

@@ -3,6 +3,7 @@
 
 #include "server/broadcast/multiplex.h"
 #include "tools/sizing/traffic.h"
+#include "tools/sizing/valuation_room.h"
 
 namespace kestrel::sizing {
 
@@ -38,6 +39,8 @@ struct Forecast {
   std::size_t cache_to_fit = 0;             ///< A cache that holds the market with a little to spare.
   std::vector<ChannelForecast> channels;    ///< None for a feed of one.
   std::vector<TerminalForecast> terminals;  ///< For each kind that the settings declare.
+  /// For the first kind that cannot keep all that a valuation reads.
+  std::optional<ValuationExcess> valuation_excess;
 };
 
 /// What the forecast is to be worded as. The advice of a full one takes many more seconds of rehearsal.

@@ -2,6 +2,7 @@
 #include "tools/sizing/forecast.h"
 
 #include "terminal/core/test_rig.h"
+#include "tools/sizing/wording.h"
 
 namespace kestrel::sizing {
 namespace {
@@ -44,6 +45,25 @@ double wait_for_records(Rig& rig) {
   const Instant start = rig.now;
   EXPECT_TRUE(rig.read({.keys = rig.some_keys(500, kRecords)}, 60s));
   return seconds(rig.now - start);
+}
+
+TEST(Forecast, SaysFirstWhatAValuationCannotKeepAndNamesItsLargestField) {
+  const auto first_words = [](const char* rules, std::size_t cache_bytes) {
+    store::Store store = noisy_store(kRecords / 4, kNameBytes);
+    Schema schema = store.schema();
+    ++schema.version;
+    schema.valuation = rules;
+    store.extend_schema(std::move(schema));
+    return in_two_lines(forecast(std::move(store),
+                                 {.rate_bits_per_second = kRate, .terminal_cache_bytes = cache_bytes}, {},
+                                 Detail::kTwoLines));
+  };
+  const std::string unnamed = first_words(R"({"price": "bid", "name": "name"})", 1'000'000);
+  EXPECT_TRUE(unnamed.starts_with("A valuation will go without names")) << unnamed;
+  EXPECT_NE(unnamed.find("largest field is 'name', with about 1.5 MB"), std::string::npos) << unnamed;
+  EXPECT_TRUE(
+      first_words(R"({"price": "bid", "currency": "name"})", 1'000'000).starts_with("A valuation will wait"));
+  EXPECT_TRUE(first_words(R"({"price": "bid", "name": "name"})", 3'000'000).starts_with("The market"));
 }
 
 TEST(Forecast, IsWithinAQuarterOfTheWaitsBeyondTheCache) {

@@ -4,6 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/record/text.h"
+
 namespace kestrel::sizing {
 namespace {
 
@@ -29,6 +31,20 @@ std::string overload(const Forecast& forecast) {
       "The link cannot carry {}: their changes alone take {} of its {}, and need parity and repair.\n"
       "Publishers would be refused. Raise --rate, or publish fewer updates or fields.\n",
       traffic(forecast), megabits(forecast.change_bits_per_second), megabits(forecast.rate_bits_per_second));
+}
+
+/// It comes before all else, since a valuation is the main job.
+std::string valuation_warning(const Forecast& forecast) {
+  if (!forecast.valuation_excess) return "";
+  const ValuationExcess& excess = *forecast.valuation_excess;
+  return fmt::format(
+      "{}: the keys and the groups that it reads take {}, which is too much for a cache of {}.\n"
+      "Their largest field is {}, with about {}. Raise --cache-bytes, leave that field out, or divide the "
+      "market "
+      "into channels.\n",
+      excess.total_waits ? "A valuation will wait for the air" : "A valuation will go without names",
+      megabytes(excess.bytes), megabytes(excess.cache_bytes), in_quotes(excess.largest_field),
+      megabytes(excess.largest_bytes));
 }
 
 std::string fit(const Forecast& forecast) {
@@ -81,18 +97,22 @@ std::string terminals_table(const Forecast& forecast) {
 std::string in_two_lines(const Forecast& forecast) {
   if (forecast.overloaded) return overload(forecast);
   if (!forecast.terminals.empty())
-    return fmt::format("The market takes {} on air. With {}:", megabytes(forecast.market_bytes),
+    return valuation_warning(forecast) +
+           fmt::format("The market takes {} on air. With {}:", megabytes(forecast.market_bytes),
                        traffic(forecast)) +
            terminals_table(forecast);
-  return fmt::format(
-      "The market takes {} on air. With {} it {}\n"
-      "The wait for whole records is {} on a first read and {} from power-on. `kestrel plan` says more\n",
-      megabytes(forecast.market_bytes), traffic(forecast), fit(forecast), span(forecast.outlook.record_wait),
-      span(forecast.outlook.record_start));
+  return valuation_warning(forecast) + fmt::format(
+                                           "The market takes {} on air. With {} it {}\n"
+                                           "The wait for whole records is {} on a first read and {} from "
+                                           "power-on. `kestrel plan` says more\n",
+                                           megabytes(forecast.market_bytes), traffic(forecast), fit(forecast),
+                                           span(forecast.outlook.record_wait),
+                                           span(forecast.outlook.record_start));
 }
 
 std::string in_full(const Forecast& forecast) {
   std::string text =
+      valuation_warning(forecast) +
       fmt::format("Market    {} records, {} on air\n", forecast.records, megabytes(forecast.market_bytes));
   text += fmt::format("Updates   {}, whose changes take {} of the link's {}\n", traffic(forecast),
                       megabits(forecast.change_bits_per_second), megabits(forecast.rate_bits_per_second));
@@ -138,6 +158,13 @@ std::string as_json(const Forecast& forecast) {
            {"headroom_bytes", std::llround(kind.outlook.headroom)},
            {"first_read_wait_s", waits(kind.outlook.price_wait, kind.outlook.record_wait)}});
     }
+  }
+  if (const std::optional<ValuationExcess>& excess = forecast.valuation_excess) {
+    json["valuation_excess"] = {{"cache_bytes", excess->cache_bytes},
+                                {"bytes", excess->bytes},
+                                {"total_waits", excess->total_waits},
+                                {"largest_field", excess->largest_field},
+                                {"largest_field_bytes", excess->largest_bytes}};
   }
   for (const ChannelForecast& channel : forecast.channels) {
     json["channels"].push_back({{"name", channel.name},
