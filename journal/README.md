@@ -4,7 +4,7 @@ Each entry records one design decision: the problem, the options with their figu
 did. An entry describes the code as it was then, and its figures hold for the commit and the machine that it names.
 [The manual](../README.md#the-manual) describes the product as it is.
 
-Start with [the job and the baseline](job-and-baseline.md), and then [the flat disks](flat-disks.md).
+Start with [the job and the baseline](job-and-baseline.md), then [the flat disks](flat-disks.md), and [where the time goes](where-the-time-goes.md).
 
 ## Format 4, channels and seats
 
