@@ -12,7 +12,7 @@ class SmallWindowFeed {
   static constexpr std::size_t kCacheBytes = 640'000;
   static constexpr std::size_t kNotes = 600;
 
-  SmallWindowFeed() { run(15s); }
+  explicit SmallWindowFeed(Duration delay = {}) : monitor_delay(delay) { run(15s); }
 
   void run(Duration span) {
     for (const Time end = now + span; now < end;) {
@@ -34,6 +34,7 @@ class SmallWindowFeed {
     return desk.status(now).gaps_abandoned;
   }
 
+  Duration monitor_delay;
   Dice dice{1, 0};
   Time now{};
   Exchange exchange{dice.fork(),
@@ -44,7 +45,8 @@ class SmallWindowFeed {
                                 {.name = "note", .type = FieldType::kBytes}},
                      .groups = {{kKeyField}, {1}, {2}}},
                     rows(),
-                    [this](const Chronicle&) { return notes(60); }};
+                    [this](const Chronicle&) { return notes(60); },
+                    {.monitor_delay = monitor_delay}};
   SimulatedTerminal desk{dice.fork(), exchange.truth(), desk_settings(kCacheBytes, {}), {}, {}};
 
  private:
@@ -77,6 +79,27 @@ TEST(LateReplay, OfAReportThatAShortCutSpoiltIsAnnouncedBeforeTerminalsGiveItUp)
       feed.cut_every_server_from_the_air(cut);
       EXPECT_EQ(feed.gaps_abandoned(), 0) << seconds(cut) << " s from " << seconds(start);
     }
+  }
+}
+
+TEST(LateReplay, IsAnnouncedInTimeThoughTheMonitorsAreFarBehindTheTerminals) {
+  for (const Duration cut : {250ms, 400ms, 700ms}) {
+    SmallWindowFeed feed(600ms);
+    feed.publish_much();
+    feed.run(100ms);
+    feed.cut_every_server_from_the_air(cut);
+    EXPECT_EQ(feed.gaps_abandoned(), 0) << seconds(cut) << " s";
+  }
+}
+
+TEST(LateReplay, OrStayDeafAfterTheCut) {
+  for (const Duration cut : {250ms, 400ms, 700ms}) {
+    SmallWindowFeed feed;
+    feed.publish_much();
+    feed.run(100ms);
+    feed.exchange.cluster().storm(1, feed.now + 1500ms);
+    feed.cut_every_server_from_the_air(cut);
+    EXPECT_EQ(feed.gaps_abandoned(), 0) << seconds(cut) << " s";
   }
 }
 

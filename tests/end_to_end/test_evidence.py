@@ -23,7 +23,7 @@ from test_seats import seats, write_list
 CHANNELS = "--channel", "options=K01", "--channel", "futures=K02"
 NEAR, FAR, DESK = "127.0.0.1:9101", "127.0.0.1:9102", "127.0.0.1:9103"
 SITE_GROUP, OTHER_GROUP = "239.254.1.1:9104", "239.253.1.1:9106"
-CHANNEL_BYTE = "@th,104,8"  # Of a packet of the air, as nft names it.
+CHANNEL_BYTE, FLOW_BYTE = "@th,104,8", "@th,112,8"  # Of a packet of the air, as nft names them.
 
 
 def write(feed, key="K0001"):
@@ -51,6 +51,12 @@ def refuses(feed, words, key="K0001"):
 
 def relay(listen, *options):
     return running(KESTREL, "relay", "--listen", listen, *options)
+
+
+def way_through_relays(way):
+    """Gives the servers' destinations, and the outputs of the relay at NEAR. The way ends at FAR."""
+    ways = {"to the only relay": [FAR], "to one of two": [NEAR, FAR], "to a further relay": [NEAR]}
+    return ways[way], ("--to", OTHER_GROUP, "--interface", "lo") if FAR in ways[way] else ("--to", FAR)
 
 
 def desk_on(address, feed, folder):
@@ -276,9 +282,9 @@ def test_no_write_is_acknowledged_once_the_only_witness_is_cut_off(make_feed, tm
         assert arrives(feed, desk)
 
 
-def write_much(feed):
+def write_much(feed, size=4000):
     """Its report needs packets of the full size. Gives the name if it was acknowledged."""
-    name = secrets.token_hex(4000)
+    name = secrets.token_hex(size)
     with contextlib.suppress(redis.RedisError):
         feed.servers[0].redis().hset("K0001", "name", name)
         return name
@@ -324,11 +330,8 @@ def test_a_filter_before_a_relay_stops_the_channel_that_it_drops(make_feed, tmp_
     feed = make_feed(
         *CHANNELS, "--channel", "tiny=K0300", "--cap", "tiny=200000", rate=4_000_000, start=False
     )
-    destinations = {"to the only relay": [FAR], "to one of two": [NEAR, FAR], "to a further relay": [NEAR]}[
-        way
-    ]
+    destinations, onward = way_through_relays(way)
     set_air(feed, f"destinations = {destinations}")
-    onward = ("--to", OTHER_GROUP, "--interface", "lo") if FAR in destinations else ("--to", FAR)
     with desk_on(SITE_GROUP, feed, tmp_path) as desk, relay(NEAR, *onward):
         with relay(FAR, "--to", SITE_GROUP, "--interface", "lo"):
             assert arrives(feed.start(), desk, "K0300")
@@ -346,6 +349,38 @@ def test_a_filter_before_a_relay_that_drops_the_keys_stops_publishing(make_feed)
         with dropping(f"udp dport 9101 {CHANNEL_BYTE} 16"):
             assert refuses(feed, "no destination that serves terminals carries the air")
         wait_until(lambda: write(feed), "publishing to resume")
+
+
+@pytest.mark.parametrize("way", ["to the only relay", "to one of two", "to a further relay"])
+def test_a_filter_before_a_relay_that_drops_rows_and_sums_gets_no_write_acknowledged(make_feed, way):
+    feed = make_feed(start=False)
+    destinations, onward = way_through_relays(way)
+    set_air(feed, f"destinations = {destinations}")
+    with relay(NEAR, *onward), relay(FAR, "--to", SITE_GROUP, "--interface", "lo"):
+        feed.start()
+        wait_until(lambda: write_much(feed), "an acknowledgement")
+        with dropping(f"udp dport 9102 {FLOW_BYTE} 2-4"):
+            assert write_much(feed, 7000) is None
+        wait_until(lambda: write_much(feed), "publishing to resume")
+
+
+@pytest.mark.parametrize("relay_was_down", [False, True])
+def test_a_start_of_all_waits_for_the_pages_only_after_an_outage(make_feed, tmp_path, relay_was_down):
+    feed = make_feed(start=False)
+    set_air(feed, f'destinations = ["{NEAR}", "{FAR}"]')
+    server = feed.servers[0]
+    with desk_on(SITE_GROUP, feed, tmp_path) as desk, relay(FAR, "--to", OTHER_GROUP, "--interface", "lo"):
+        with relay(NEAR, "--to", SITE_GROUP, "--interface", "lo"):
+            assert arrives(feed.start(), desk)
+            if not relay_was_down:
+                feed.kill()
+        if relay_was_down:
+            missed = server.status()["version"] + 60
+            wait_until(lambda: server.status()["heard"] > missed, "an outage")
+            feed.kill()
+        with relay(NEAR, "--to", SITE_GROUP, "--interface", "lo"):
+            assert arrives(feed.start(), desk)
+            assert (server.status()["given_up"] > 0) == relay_was_down
 
 
 def test_a_relay_that_returns_after_repairs_window_waits_for_the_pages(make_feed, tmp_path):

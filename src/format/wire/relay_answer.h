@@ -29,20 +29,28 @@ struct FurtherRelays {
   bool operator==(const FurtherRelays&) const = default;
 };
 
-/// One value for each channel, and then one for the keys, on whichever channel they air.
+/// One value for each channel, and then one for the keys that channels share.
 template <typename Each>
 using ByChannelAndKeys = std::array<Each, kKeysChannel + 1>;
 
-/// Gives a datagram's place in those. Whatever is of no channel goes with the keys.
+/// Gives a datagram's place in those. Whatever is of no channel goes with the shared keys.
 constexpr ChannelIndex channel_or_keys(ByteView datagram) {
-  return is_seal_of_keys(datagram) ? kKeysChannel
-                                   : std::min(channel_of(datagram).value_or(kKeysChannel), kKeysChannel);
+  return std::min(channel_of(datagram).value_or(kKeysChannel), kKeysChannel);
 }
 
-/// Reports and keys are what a terminal needs to go on reading the records that it holds.
-constexpr bool is_vital(ByteView datagram) {
-  return is_seal_of_keys(datagram) ||
-         (traffic_of(datagram) == Traffic::kReport && channel_or_keys(datagram) != kKeysChannel);
+/// What a terminal needs to go on reading the records that it holds. A filter can tell these apart, and none
+/// shows that another passes, so each is counted by itself.
+enum Vital : std::uint8_t { kVitalSeals, kVitalRows, kVitalSums, kVitalKeys, kNotVital };
+template <typename Each>
+using ByVital = std::array<Each, kNotVital>;
+/// The counts wrap.
+using VitalCounts = ByChannelAndKeys<ByVital<std::uint16_t>>;
+
+constexpr Vital vital_kind_of(ByteView datagram) {
+  if (is_seal_of_keys(datagram)) return kVitalKeys;
+  if (!is_report_packet(datagram) || channel_or_keys(datagram) == kKeysChannel) return kNotVital;
+  const auto flow = static_cast<Flow>(datagram[kFlowOffset] % kEncipheredFlag);
+  return flow < Flow::kReportRows ? kVitalSeals : flow == Flow::kReportRows ? kVitalRows : kVitalSums;
 }
 
 struct RelayAnswer {
@@ -52,8 +60,8 @@ struct RelayAnswer {
   ChannelSet channels = ChannelSet::every();  ///< It repeats these, and knows of no failure beyond it.
   ChannelSet left_out;                        ///< By choice, which is no failure.
   FurtherRelays further;
-  std::uint32_t last = 0;                   ///< The name of the last datagram among those bytes.
-  ByChannelAndKeys<std::uint16_t> vital{};  ///< How many of those datagrams were vital. The counts wrap.
+  std::uint32_t last = 0;  ///< The name of the last datagram among those bytes.
+  VitalCounts vital{};     ///< Of those datagrams.
 };
 
 /// A packet begins with its checksum.
@@ -70,12 +78,14 @@ inline Bytes write_relay_answer(RelayAnswer answer) {
   out.fixed(answer.left_out.bits());
   answer.further.write(out);
   out.fixed(answer.last);
-  const auto used = std::ranges::count_if(answer.vital, std::identity());
-  out.fixed(static_cast<std::uint8_t>(used));
-  for (ChannelIndex channel = 0; channel <= kKeysChannel; ++channel) {
-    if (answer.vital[channel] == 0) continue;
-    out.fixed(channel);
-    out.fixed(answer.vital[channel]);
+  const std::size_t used = datagram.size();
+  out.fixed(std::uint8_t{0});
+  for (std::size_t place = 0; place < answer.vital.size() * kNotVital; ++place) {
+    const std::uint16_t count = answer.vital[place / kNotVital][place % kNotVital];
+    if (count == 0) continue;
+    ++datagram[used];
+    out.fixed(static_cast<std::uint8_t>(place));
+    out.fixed(count);
   }
   return datagram;
 }
@@ -90,9 +100,9 @@ inline std::optional<RelayAnswer> read_relay_answer(ByteView datagram) try {
   RelayAnswer answer{in.fixed<std::uint64_t>(), channels(), channels(), FurtherRelays::read(in),
                      in.fixed<std::uint32_t>()};
   for (auto left = in.fixed<std::uint8_t>(); left > 0; --left) {
-    const auto channel = in.fixed<ChannelIndex>();
-    if (channel > kKeysChannel) return std::nullopt;
-    answer.vital[channel] = in.fixed<std::uint16_t>();
+    const std::size_t place = in.fixed<std::uint8_t>();
+    if (place / kNotVital > kKeysChannel) return std::nullopt;
+    answer.vital[place / kNotVital][place % kNotVital] = in.fixed<std::uint16_t>();
   }
   return answer;
 } catch (const FormatError&) {

@@ -18,8 +18,11 @@ KeyGate::Verdict KeyGate::judge(const seats::SeatState& state, std::span<const p
                                 uplink::Transmitter& transmitter) {
   if (!state.is_encrypting()) return {};
   if (revision_ != state.revision)
-    transmitter.with_multiplex(
-        [&](broadcast::Multiplex& multiplex) { read_plan(state, multiplex.cipher()); });
+    transmitter.with_multiplex([&](broadcast::Multiplex& multiplex) {
+      read_plan(state, multiplex.cipher());
+      if (revision_ == state.revision)
+        transmitter.set_turn_of_keys(multiplex.cipher().plan().turn_of_any_key());
+    });
   const bool is_planned = revision_ == state.revision;
   const bool awaits = awaits_seats(state, monitors);
   using enum seats::KeyPlan::Urgent;

@@ -46,6 +46,8 @@ struct SharedParts {
   void review_deliveries(const uplink::Deliveries::Vouch& vouch, Instant now);
   /// Acknowledges the batches that have been heard, delivered to every destination and saved.
   void release_receipts(uplink::Monitors::View air);
+  /// Has an entry that is about to be appended say how far the destinations have vouched.
+  void note_undelivered(sequencer::Entry& entry) const;
   /// Tells the servers that have receipts in that entry that this one holds it.
   void note_applied(const sequencer::Entry& entry, const Gauges& gauges);
 

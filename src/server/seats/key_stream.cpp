@@ -57,6 +57,14 @@ Duration KeyPlan::turn_of_weekly_secrets() const {
   return from_seconds(parts[1].carousel.air_bytes() / (calm_rate_ * kUrgentPartOfAir));
 }
 
+Duration KeyPlan::turn_of_any_key() const {
+  double bytes = 0;
+  for (const Part& key : std::span(parts).subspan(2))
+    bytes = std::max<double>(bytes, key.carousel.air_bytes());
+  // A seat can open some wraps only after others.
+  return 2 * std::max(kLeastOtherTurn, from_seconds(bytes / (calm_rate_ * kCurrentShare)));
+}
+
 void KeyPlan::hurry(Urgent urgent) {
   parts[0].share = urgent == Urgent::kPackages ? kUrgentShare : seats_share_;
   parts[1].share = urgent == Urgent::kWeeklySecrets ? kUrgentShare : recent_share_;

@@ -31,6 +31,8 @@ struct KeyPlan {
   /// The same for the weekly secrets, while they are urgent. A seat can open those only once it has its
   /// package.
   [[nodiscard]] Duration turn_of_weekly_secrets() const;
+  /// About how long a seat that has the week's secrets must listen to learn the key in use or a coming one.
+  [[nodiscard]] Duration turn_of_any_key() const;
   void hurry(Urgent urgent);
 
   std::vector<Part> parts;

@@ -20,6 +20,7 @@ constexpr std::uint64_t kHasSeatChange = 8;
 constexpr std::uint64_t kHoldsKey = 16;
 constexpr std::uint64_t kDoubtsTime = 32;
 constexpr std::uint64_t kHasClosures = 64;
+constexpr std::uint64_t kHasUndelivered = 128;
 /// Refusals come in long runs with one reason. A longer receipt is always spelled, so no entry unpacks
 /// hugely.
 constexpr std::size_t kLongestSameReceipt = 256;
@@ -199,14 +200,19 @@ Bytes encode_entry(const Entry& entry) {
   publishers::write_signs_of_life(out, entry.signs_of_life);
   loads::write_load_changes(out, entry.loads);
   const auto further = std::span(entry.channels).subspan(1);
+  const bool has_undelivered =
+      std::ranges::any_of(entry.channels, [](const ChannelPart& part) { return part.undelivered > 0; });
   out.varint((entry.silent_publishers ? kHasSilentPublishers : 0) | (entry.footprints ? kHasFootprints : 0) |
              (further.empty() ? 0 : kHasFurtherChannels) | (entry.seat_change.empty() ? 0 : kHasSeatChange) |
              (entry.holds_key ? kHoldsKey : 0) | (entry.doubts_time ? kDoubtsTime : 0) |
-             (entry.commit.has_closures() ? kHasClosures : 0));
+             (entry.commit.has_closures() ? kHasClosures : 0) | (has_undelivered ? kHasUndelivered : 0));
   if (entry.silent_publishers) write_names(out, *entry.silent_publishers);
   if (entry.footprints) write_footprints(out, *entry.footprints);
   if (!further.empty()) write_further_channels(out, further);
   if (!entry.seat_change.empty()) out.sized(entry.seat_change);
+  for (const ChannelPart& part : entry.channels) {
+    if (has_undelivered) out.varint(part.undelivered);
+  }
   if (entry.commit.has_closures()) write_closures(out, entry.commit);
   return bytes;
 }
@@ -239,14 +245,18 @@ Entry decode_entry(ByteView bytes) {
   }
   if (format >= 3) {
     entry.loads = loads::read_load_changes(in);
-    const std::uint64_t flags = in.bounded(kHasSilentPublishers | kHasFootprints | kHasFurtherChannels |
-                                           kHasSeatChange | kHoldsKey | kDoubtsTime | kHasClosures);
+    const std::uint64_t flags =
+        in.bounded(kHasSilentPublishers | kHasFootprints | kHasFurtherChannels | kHasSeatChange | kHoldsKey |
+                   kDoubtsTime | kHasClosures | kHasUndelivered);
     entry.holds_key = (flags & kHoldsKey) != 0;
     entry.doubts_time = (flags & kDoubtsTime) != 0;
     if ((flags & kHasSilentPublishers) != 0) entry.silent_publishers = read_names(in);
     if ((flags & kHasFootprints) != 0) entry.footprints = read_footprints(in, format);
     if ((flags & kHasFurtherChannels) != 0) read_further_channels(in, entry.channels);
     if ((flags & kHasSeatChange) != 0) entry.seat_change = read_sized_bytes(in);
+    for (ChannelPart& part : entry.channels) {
+      if ((flags & kHasUndelivered) != 0) part.undelivered = in.bounded<Version>(part.watermark.heard);
+    }
     if ((flags & kHasClosures) != 0) read_closures(in, entry.commit);
   }
   if (!in.done()) throw FormatError("a log entry has bytes after its end");

@@ -42,6 +42,8 @@ struct ChannelPart {
   Bytes changes;  ///< From encode_report. Empty if nothing changed.
   DeliveryWatermark watermark;
   Bytes bookmark;  ///< The broadcaster's place in the schedule.
+  /// So many of the last reports that were heard had yet to be vouched for by some destination.
+  Version undelivered = 0;
 
   bool operator==(const ChannelPart&) const = default;
 };

@@ -52,7 +52,7 @@ TEST(Entry, ComesBackAsItWasWritten) {
 TEST(Entry, KeepsEachChannelsPartAndTheChannelsOfEachOutcome) {
   Entry entry = sample_entry();
   entry.channels.resize(kMaxChannels);
-  entry.channels.back() = {{9, 8}, {5, 4, 3}, {7}};
+  entry.channels.back() = {{9, 8}, {5, 4, 3}, {7}, 2};
   entry.outcomes[0].channels = entry.outcomes[1].channels = ChannelSet::only(15);
   entry.outcomes[2].channels = {};
   EXPECT_EQ(decode_entry(encode_entry(entry)), entry);

@@ -4,8 +4,16 @@
 #include <utility>
 
 #include "base/record/limits.h"
+#include "server/sequencer/entry.h"
 
 namespace kestrel::uplink {
+namespace {
+
+/// Over the round trip to a distant relay. New reports wait behind these, so a longer outage is left to the
+/// pages.
+constexpr Version kMostSentAgain = 32;
+
+}  // namespace
 
 void HeardVersions::note(const ByChannel<Version>& heard, Instant now) {
   if (notes_.empty() || notes_.back().second != heard) notes_.emplace_back(now, heard);
@@ -18,22 +26,44 @@ const ByChannel<Version>& HeardVersions::by(Instant time) const {
   return later == notes_.begin() ? kNone : std::prev(later)->second;
 }
 
-void Deliveries::applied(Lineage lineage, Version version, bool has_receipts) {
+void Deliveries::join(const Start& start) {
   const std::scoped_lock lock(mutex_);
-  if (std::exchange(lineage_, lineage) != lineage) {
+  if (start_.lineage != start.lineage && start_.lineage != start.inherited) {
     last_with_receipts_ = 0;
     heard_ = {};
-    before_first_ = version - 1;
     rows_.clear();
-    skipped_ = delivered_ = {};
+    skipped_ = delivered_ = heard_at_start_ = streams_after_ = {};
     history_ = {};
   }
-  if (has_receipts) last_with_receipts_ = version;
+  start_ = start;
+  for (const ChannelIndex channel : ChannelSet::every()) {
+    streams_after_[channel] = std::max(streams_after_[channel], start.base);
+    if (start.is_new) delivered_[channel] = std::max(delivered_[channel], start.base);
+  }
+}
+
+void Deliveries::applied(const sequencer::Entry& entry) {
+  const std::scoped_lock lock(mutex_);
+  if (!entry.outcomes.empty()) last_with_receipts_ = entry.commit.version;
+  for (const ChannelIndex channel : ChannelSet::first(entry.channels.size())) {
+    const sequencer::ChannelPart& part = entry.channels[channel];
+    const Version heard = part.watermark.heard;
+    delivered_[channel] = std::max(delivered_[channel], heard - part.undelivered);
+    if (entry.commit.version != start_.begun_after + 1) continue;
+    heard_at_start_[channel] = heard;
+    streams_after_[channel] =
+        std::max(start_.base, part.undelivered <= kMostSentAgain ? heard - part.undelivered : heard);
+  }
+}
+
+Version Deliveries::send_after(ChannelIndex channel, Version wanted) const {
+  const std::scoped_lock lock(mutex_);
+  return wanted <= heard_at_start_[channel] ? std::min(wanted, streams_after_[channel]) : wanted;
 }
 
 void Deliveries::heard(Lineage lineage, const sequencer::Watermarks& watermarks) {
   const std::scoped_lock lock(mutex_);
-  if (lineage != lineage_) return;
+  if (lineage != start_.lineage) return;
   for (const ChannelIndex channel : ChannelSet::every()) heard_[channel].merge(watermarks[channel]);
 }
 
@@ -43,7 +73,7 @@ std::optional<std::pair<Lineage, sequencer::Watermarks>> Deliveries::review(
   ByChannel<Version> versions;
   std::ranges::transform(heard_, versions.begin(), &sequencer::DeliveryWatermark::heard);
   history_.note(versions, now);
-  const std::vector<Evidence> evidence = vouch(lineage_, history_);
+  const std::vector<Evidence> evidence = vouch(start_.lineage, history_);
   rows_.resize(evidence.size());
   for (const ChannelIndex channel : ChannelSet::every()) {
     Version by_one = 0;
@@ -57,17 +87,17 @@ std::optional<std::pair<Lineage, sequencer::Watermarks>> Deliveries::review(
     }
     versions[channel] = awaits_pages(channel) ? 0 : std::min(by_all, by_one);
   }
-  return raise(versions) ? std::optional(std::pair(lineage_, heard_)) : std::nullopt;
+  return raise(versions) ? std::optional(std::pair(start_.lineage, heard_)) : std::nullopt;
 }
 
 /// No replay brings what the monitors have heard, so only repair or the pages make up for missing that.
 void Deliveries::advance(Row& row, Evidence::Stretch stretch, RepairReach repair, ChannelIndex channel) {
   row.last_missed = std::max(row.last_missed, stretch.after);
   if (stretch.through <= row.last_missed) return;
-  const Version had = std::max({row.vouched, delivered_[channel], before_first_});
+  const Version had = std::max(row.vouched, delivered_[channel]);
   const Version missed = row.last_missed - std::min(row.last_missed, had);
   const double mended = static_cast<double>(stretch.through - row.last_missed) * repair.speed;
-  if (missed > repair.most_missed) {
+  if (missed > (had < streams_after_[channel] ? 0 : repair.most_missed)) {
     skipped_[channel] = std::max(skipped_[channel], stretch.through);
   } else if (mended < static_cast<double>(missed)) {
     return;
@@ -77,7 +107,7 @@ void Deliveries::advance(Row& row, Evidence::Stretch stretch, RepairReach repair
 
 void Deliveries::merge(Lineage lineage, const ByChannel<Version>& delivered) {
   const std::scoped_lock lock(mutex_);
-  if (lineage == lineage_) raise(delivered);
+  if (lineage == start_.lineage) raise(delivered);
 }
 
 bool Deliveries::raise(const ByChannel<Version>& delivered) {
@@ -92,13 +122,13 @@ bool Deliveries::raise(const ByChannel<Version>& delivered) {
 
 ByChannel<Version> Deliveries::delivered(Lineage lineage) const {
   const std::scoped_lock lock(mutex_);
-  return lineage == lineage_ ? delivered_ : ByChannel<Version>();
+  return lineage == start_.lineage ? delivered_ : ByChannel<Version>();
 }
 
 std::optional<sequencer::Watermarks> Deliveries::beyond_repair(Lineage lineage) const {
   const std::scoped_lock lock(mutex_);
   sequencer::Watermarks lost;
-  for (const ChannelIndex channel : lineage == lineage_ ? ChannelSet::every() : ChannelSet()) {
+  for (const ChannelIndex channel : lineage == start_.lineage ? ChannelSet::every() : ChannelSet()) {
     if (awaits_pages(channel) && skipped_[channel] > heard_[channel].given_up)
       lost[channel] = {skipped_[channel], skipped_[channel]};
   }

@@ -9,6 +9,10 @@
 
 #include "server/sequencer/delivery_watermark.h"
 
+namespace kestrel::sequencer {
+struct Entry;
+}
+
 namespace kestrel::uplink {
 
 /// Destinations vouch for the air that was sent up to some time. A version that a monitor had heard by then
@@ -46,8 +50,19 @@ class Deliveries {
  public:
   using Vouch = std::function<std::vector<Evidence>(Lineage, const HeardVersions&)>;
 
-  /// Call for each entry. What is told of another lineage than the last entry's is ignored.
-  void applied(Lineage lineage, Version version, bool has_receipts);
+  /// Where a server joins the log.
+  struct Start {
+    Lineage lineage = 0;
+    Lineage inherited = 0;    ///< All that is known of this earlier one is true of it too.
+    Version begun_after = 0;  ///< The last version of its ancestors.
+    Version base = 0;         ///< This server has no report up to this one.
+    bool is_new = false;      ///< Nor does any terminal wait for one.
+  };
+
+  /// What is told of another lineage is ignored from then on.
+  void join(const Start& start);
+  /// Call for each entry. It is by these that a start of all the servers knows what had been delivered.
+  void applied(const sequencer::Entry& entry);
   void heard(Lineage lineage, const sequencer::Watermarks& watermarks);
   /// Takes this server's own evidence. If a receipt may have waited for it, gives what has been heard.
   std::optional<std::pair<Lineage, sequencer::Watermarks>> review(const Vouch& vouch,
@@ -61,6 +76,9 @@ class Deliveries {
   /// The reports that a destination has lost beyond repair, though the monitors heard them. They must be
   /// given up, and nothing more is delivered on their channel until its pages have aired again.
   [[nodiscard]] std::optional<sequencer::Watermarks> beyond_repair(Lineage lineage) const;
+  /// The version after which to send, in place of `wanted`. A lineage's repair covers no earlier one's air,
+  /// so it begins with the few reports that were heard and not yet known to be delivered.
+  [[nodiscard]] Version send_after(ChannelIndex channel, Version wanted) const;
   [[nodiscard]] Version last_with_receipts() const;
 
  private:
@@ -77,12 +95,13 @@ class Deliveries {
   bool raise(const ByChannel<Version>& delivered);
 
   mutable std::mutex mutex_;
-  Lineage lineage_ = 0;
   Version last_with_receipts_ = 0;
   sequencer::Watermarks heard_;
   HeardVersions history_;
-  Version before_first_ = 0;  ///< The version before the first that this server applied in the lineage.
-  std::vector<ByChannel<Row>> rows_;  ///< By destination.
+  Start start_;
+  ByChannel<Version> heard_at_start_{};  ///< As the lineage's first entry has it.
+  ByChannel<Version> streams_after_{};   ///< Repair mends nothing up to this version.
+  std::vector<ByChannel<Row>> rows_;     ///< By destination.
   ByChannel<Version> skipped_{};
   ByChannel<Version> delivered_{};
 };

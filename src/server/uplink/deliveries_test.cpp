@@ -2,11 +2,17 @@
 
 #include <gtest/gtest.h>
 
-#include "expected_failure.h"
+#include "server/sequencer/entry.h"
 #include "server/uplink/witness_doubt.h"
 
 namespace kestrel::uplink {
 namespace {
+
+sequencer::Entry entry_with_receipt(Version version, Version heard = 0, Version undelivered = 0) {
+  return {.commit = {.version = version},
+          .channels = {{.watermark = {heard}, .undelivered = undelivered}},
+          .outcomes = {{}}};
+}
 
 TEST(Deliveries, CoverOnlyWhatWasHeardByTheTimeThatIsVouchedFor) {
   const Instant first(std::chrono::hours(1));
@@ -14,7 +20,8 @@ TEST(Deliveries, CoverOnlyWhatWasHeardByTheTimeThatIsVouchedFor) {
     return std::vector{Evidence{{{{.through = heard.by(first)[0]}}}}};
   };
   Deliveries deliveries;
-  deliveries.applied(7, 20, true);
+  deliveries.join({7});
+  deliveries.applied(entry_with_receipt(20));
   deliveries.heard(7, {{{.heard = 10}}});
   EXPECT_TRUE(deliveries.review(vouch, {}, first));
   deliveries.heard(7, {{{.heard = 20}}});
@@ -25,7 +32,13 @@ TEST(Deliveries, CoverOnlyWhatWasHeardByTheTimeThatIsVouchedFor) {
 /// The first has every version, and so have the monitors. Repair mends 100 versions, at half their pace.
 class TwoDestinations : public testing::Test {
  protected:
-  TwoDestinations() { deliveries.applied(7, 1000, true); }
+  TwoDestinations() { deliveries.join({.lineage = 7, .base = 999, .is_new = true}); }
+
+  /// The new process reads the log from its checkpoint, and writes the first entry of the next lineage.
+  void restart(Version base, Version heard, Version undelivered) {
+    deliveries.join({.lineage = ++lineage, .begun_after = heard, .base = base});
+    deliveries.applied(entry_with_receipt(heard + 1, heard, undelivered));
+  }
 
   /// Takes the second's evidence, and gives the version that is then delivered.
   Version vouch(Evidence::Stretch second) {
@@ -70,11 +83,36 @@ TEST_F(TwoDestinations, ASuccessorKnowsOfAnOutageByWhatWasDelivered) {
 }
 
 TEST_F(TwoDestinations, AStartOfAllTheServersDoesNotHideAnOutage) {
-  vouch({999, 1010});
-  deliveries.applied(++lineage, 2000, true);
-  expect_failure("beyond repair", [&] {
-    EXPECT_LE(vouch({2000, 2010}), 1010) << "it vouches beyond repair";
-  });
+  restart(1990, 2000, 990);
+  EXPECT_EQ(deliveries.send_after(0, 1996), 1996);
+  EXPECT_EQ(vouch({2000, 2010}), 1010);
+  EXPECT_TRUE(deliveries.beyond_repair(lineage));
+}
+
+TEST_F(TwoDestinations, NorOneThatTheEarlierLineagesRepairWouldHaveMended) {
+  restart(999, 2000, 50);
+  EXPECT_EQ(vouch({2000, 2500}), 1950);
+  EXPECT_TRUE(deliveries.beyond_repair(lineage));
+}
+
+TEST_F(TwoDestinations, NorOneFromBeforeTheCheckpoint) {
+  restart(1995, 2000, 10);
+  EXPECT_EQ(deliveries.send_after(0, 1996), 1995);
+  EXPECT_EQ(vouch({2000, 2500}), 1990);
+}
+
+TEST_F(TwoDestinations, AnOrdinaryStartSendsAgainWhatWasOnItsWayAndWaitsForNoPages) {
+  restart(999, 2000, 10);
+  EXPECT_EQ(deliveries.send_after(0, 1996), 1990);
+  EXPECT_EQ(deliveries.send_after(0, 2001), 2001);
+  EXPECT_EQ(vouch({2000, 2020}), 2020);
+  EXPECT_FALSE(deliveries.beyond_repair(lineage));
+}
+
+TEST_F(TwoDestinations, AServerThatRunsOnIntoTheNextLineageKeepsWhatWasDelivered) {
+  vouch({999, 2000});
+  deliveries.join({.lineage = ++lineage, .inherited = 7, .begun_after = 2000, .base = 999});
+  EXPECT_EQ(deliveries.delivered(lineage)[0], 2000);
 }
 
 TEST_F(TwoDestinations, TheOutageOfAnOptionalOneStopsNothing) {
@@ -85,10 +123,10 @@ TEST_F(TwoDestinations, TheOutageOfAnOptionalOneStopsNothing) {
 
 TEST(Deliveries, OfOneLineageSayNothingOfAnother) {
   Deliveries deliveries;
-  deliveries.applied(7, 20, true);
+  deliveries.join({7});
   deliveries.merge(7, {20});
   EXPECT_EQ(deliveries.delivered(8)[0], 0);
-  deliveries.applied(8, 5, true);
+  deliveries.join({8});
   deliveries.merge(7, {21});
   EXPECT_EQ(deliveries.delivered(8)[0], 0);
 

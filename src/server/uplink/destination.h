@@ -29,7 +29,7 @@ struct Destination {
   /// The channels on which nothing is acknowledged without it.
   [[nodiscard]] ChannelSet needed_for() const;
   [[nodiscard]] Evidence evidence(Lineage lineage, const HeardVersions& heard, Instant now) const;
-  [[nodiscard]] bool lacks_keys() const { return loses_keys || unrepeated.drops(kKeysChannel); }
+  [[nodiscard]] bool lacks_keys() const { return loses_keys || unrepeated.keys().are_dropped(); }
   [[nodiscard]] std::string explain(Instant now) const;
 
   std::string address;

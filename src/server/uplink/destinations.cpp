@@ -18,6 +18,11 @@ bool names(std::span<const std::string> addresses, const Destination& destinatio
   return std::ranges::count(addresses, destination.address) > 0;
 }
 
+std::optional<std::uint16_t> key_of(ByteView datagram) {
+  if (!wire::is_enciphered(datagram)) return std::nullopt;
+  return Reader(datagram.last(sizeof(std::uint16_t))).fixed<std::uint16_t>();
+}
+
 /// A run is of one channel.
 void for_each_run(std::span<const Bytes> datagrams, const auto& visit) {
   const auto channel_of = [](ByteView datagram) { return wire::channel_of(datagram).value_or(kKeysChannel); };
@@ -111,7 +116,9 @@ void Destinations::send_run(ChannelIndex channel, std::span<const Bytes> run, In
       const bool counts = !relay->health.answers().left_out().has(channel);
       relay->unrepeated.sent({wire::name_for_relays(datagram), counts ? datagram.size() : 0, now,
                               relay->passes_on(channel, now) ? copy : nullptr,
-                              wire::channel_or_keys(datagram), counts && wire::is_vital(datagram)});
+                              wire::channel_or_keys(datagram),
+                              counts ? wire::vital_kind_of(datagram) : wire::kNotVital,
+                              counts ? key_of(datagram) : std::nullopt});
     }
   }
 }
@@ -212,10 +219,11 @@ void Destinations::watch_carriers(const std::stop_token& stop) {
   } while (!os::stopped_during(2 * kProbeInterval, stop));
 }
 
-void Destinations::configure(std::span<const std::string> optional, double most_loss) {
+void Destinations::configure(std::span<const std::string> optional, double most_loss, Duration turn_of_keys) {
   for (Destination& destination : destinations_) {
     destination.is_optional = names(optional, destination);
     destination.unrepeated.bear(most_loss);
+    destination.unrepeated.set_turn_of_keys(turn_of_keys);
   }
 }
 
@@ -240,6 +248,18 @@ Instant Destinations::lost_until() const {
 bool Destinations::has_lost(ChannelIndex channel, Instant sent) const {
   return std::ranges::any_of(destinations_, [&](const Destination& each) {
     return each.unrepeated.drops(channel) || sent <= each.unrepeated.lost_until(channel);
+  });
+}
+
+Instant Destinations::keys_sure_until() const {
+  Instant until = Instant::max();
+  for (const Destination& each : destinations_) until = std::min(until, each.unrepeated.keys().sure_until());
+  return until;
+}
+
+bool Destinations::has_lost_keys(Instant sent) const {
+  return std::ranges::any_of(destinations_, [&](const Destination& each) {
+    return each.unrepeated.keys().are_dropped() || sent <= each.unrepeated.keys().lost_until();
   });
 }
 

@@ -40,7 +40,7 @@ class Destinations {
   void probe(const failover::Reach& broadcaster, Instant now);
   /// Publishing goes on without the `optional` ones, while some destination works. A relay fails if it loses
   /// more than `most_loss`.
-  void configure(std::span<const std::string> optional, double most_loss);
+  void configure(std::span<const std::string> optional, double most_loss, Duration turn_of_keys);
 
   [[nodiscard]] DestinationsStatus status(Instant now) const;
   /// One for each, always in the same order.
@@ -50,6 +50,8 @@ class Destinations {
   [[nodiscard]] Instant unanswered_since() const;
   [[nodiscard]] Instant lost_until() const;
   [[nodiscard]] bool has_lost(ChannelIndex channel, Instant sent) const;
+  [[nodiscard]] Instant keys_sure_until() const;
+  [[nodiscard]] bool has_lost_keys(Instant sent) const;
   [[nodiscard]] double ordinary_loss() const;
   /// By all that are meant to carry them, and by one at least.
   [[nodiscard]] ChannelSet carried_by_all(Instant now) const;

@@ -134,7 +134,7 @@ void SendingThread::review(bool sending, Instant now) {
     destinations_.probe(broadcaster != live.end() ? broadcaster->reach : failover::Reach(), now);
   }
   const std::scoped_lock lock(mutex_);
-  destinations_.configure(optional_, design_loss_ + kRepairableLoss);
+  destinations_.configure(optional_, design_loss_ + kRepairableLoss, transmitter_.turn_of_keys());
   DestinationsStatus status = destinations_.status(now);
   status.reach.reports = std::move(told_here);
   if (whole_feed_.doubted().empty()) {

@@ -92,6 +92,9 @@ class Transmitter {
   [[nodiscard]] Duration report_interval() const { return report_interval_; }
   /// Under the present load. It never waits for the Multiplex.
   [[nodiscard]] ByChannel<RepairReach> repair_reach() const;
+  /// As KeyPlan::turn_of_any_key, for whoever judges the destinations.
+  void set_turn_of_keys(Duration turn) { turn_of_keys_ = turn; }
+  [[nodiscard]] Duration turn_of_keys() const { return turn_of_keys_; }
   /// A channel with a low cap gathers its reports for longer.
   [[nodiscard]] Duration slowest_interval() const { return slowest_interval_; }
 
@@ -117,6 +120,7 @@ class Transmitter {
   std::atomic<std::uint64_t> rate_ = 0;
   std::atomic<Duration> report_interval_{};
   std::atomic<Duration> slowest_interval_{};
+  std::atomic<Duration> turn_of_keys_{};
 
   mutable std::mutex key_mutex_;
   wire::SigningKey key_;

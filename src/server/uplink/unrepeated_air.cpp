@@ -29,7 +29,8 @@ void UnrepeatedAir::sent(Sent datagram) {
     full_size_ = datagram.size;
     last_full_ = datagram.time;
   }
-  last_sent_ = datagram.time;
+  if (datagram.time - std::exchange(last_sent_, datagram.time) > kLongestWaitForAnswer) keys_.start_afresh();
+  if (datagram.key) keys_.sent_under(*datagram.key, datagram.time);
   unvouched_since_ = unvouched_since_.value_or(datagram.time);
   sent_.push_back(std::move(datagram));
 }
@@ -44,8 +45,11 @@ std::vector<Bytes> UnrepeatedAir::answered(const wire::RelayAnswer& answer) {
   stretch.splice(stretch.end(), sent_, sent_.begin(), std::next(last));
   const wire::RelayAnswer before = std::exchange(answer_, answer);
   const std::uint64_t repeated = answer.repeated - before.repeated;
-  if (lost_until_ > judged_until_) std::ranges::for_each(channels_, &DoubtedAir::lose_all);
-  DoubtedAir::Answered link{std::max(judged_until_, lost_until_), stretch.back().time};
+  if (lost_until_ > judged_until_) {
+    std::ranges::for_each(channels_, &DoubtedAir::lose_all);
+    keys_.lose_all();
+  }
+  DoubtedAir::Answered link{std::max(judged_until_, lost_until_), stretch.back().time, most_loss_};
   link.is_lost = is_lost(stretch, repeated);
   if (link.is_lost) {
     lost_until_ = judged_until_;
@@ -75,19 +79,31 @@ void UnrepeatedAir::weigh_sizes(const std::list<Sent>& stretch, std::uint64_t re
 
 std::vector<Bytes> UnrepeatedAir::sort_out(const std::list<Sent>& stretch, const wire::RelayAnswer& before,
                                            const DoubtedAir::Answered& link) {
-  wire::ByChannelAndKeys<DoubtedAir::Stretch> parts;
+  ByChannel<DoubtedAir::Stretch> reports;
+  RelayedKeys::Stretches keys;
   for (const Sent& each : stretch) {
-    DoubtedAir::Stretch& part = parts[each.channel];
-    if (each.datagram) part.datagrams.push_back(each.datagram);
-    if (!each.is_vital) continue;
-    ++part.vital;
-    part.largest = std::max(part.largest, each.size);
+    const bool is_of_keys = each.kind == wire::kVitalKeys;
+    // A datagram of no channel is nothing to wait for.
+    if (!is_of_keys && each.channel == kKeysChannel) continue;
+    (is_of_keys ? keys[each.channel] : reports[each.channel]).add(each.kind, each.size, each.datagram);
   }
+  const auto count = [&](DoubtedAir::Count& datagrams, ChannelIndex channel, wire::Vital kind) {
+    const auto came = static_cast<std::uint16_t>(answer_.vital[channel][kind] - before.vital[channel][kind]);
+    datagrams.missed = datagrams.sent - came;
+  };
   std::vector<Bytes> repeated;
   for (ChannelIndex channel = 0; channel <= kKeysChannel; ++channel) {
-    const auto missed =
-        static_cast<std::int16_t>(parts[channel].vital + before.vital[channel] - answer_.vital[channel]);
-    channels_[channel].add(std::move(parts[channel]), missed, link, repeated);
+    if (keys.contains(channel) ||
+        answer_.vital[channel][wire::kVitalKeys] != before.vital[channel][wire::kVitalKeys])
+      count(keys[channel].seals, channel, wire::kVitalKeys);
+  }
+  keys_.add(std::move(keys), link, repeated);
+  for (const ChannelIndex channel : ChannelSet::every()) {
+    DoubtedAir::Stretch& part = reports[channel];
+    count(part.seals, channel, wire::kVitalSeals);
+    count(part.rows, channel, wire::kVitalRows);
+    count(part.sums, channel, wire::kVitalSums);
+    channels_[channel].add(std::move(part), link, repeated);
   }
   return repeated;
 }

@@ -5,8 +5,9 @@
 #include <list>
 #include <memory>
 
+#include "base/record/by_channel.h"
 #include "format/wire/relay_answer.h"
-#include "server/uplink/doubted_air.h"
+#include "server/uplink/relayed_keys.h"
 
 namespace kestrel::uplink {
 
@@ -20,12 +21,15 @@ class UnrepeatedAir {
     /// it.
     std::shared_ptr<Bytes> datagram;
     ChannelIndex channel = kRestChannel;  ///< Or kKeysChannel.
-    bool is_vital = false;                ///< And the relay should count it.
+    wire::Vital kind = wire::kNotVital;   ///< As the relay should count it.
+    std::optional<std::uint16_t> key;     ///< The end of its name, if it is enciphered.
   };
 
   /// Terminals can be relied on to mend `most_loss`, which is a share of the bytes. A relay does not know the
   /// feed's. It bears half, and passes any lesser loss on in its own count.
   void bear(double most_loss) { most_loss_ = most_loss; }
+  /// As RelayedKeys::set_turn.
+  void set_turn_of_keys(Duration turn) { keys_.set_turn(turn); }
   /// It has lost another server's air, so one outage is enough to show that it keeps fading.
   void expect_fades() { faded_ = std::max(faded_, most_loss_); }
 
@@ -49,12 +53,13 @@ class UnrepeatedAir {
   }
   [[nodiscard]] Instant vouched_until(ChannelIndex channel) const {
     const DoubtedAir& own = channels_[channel];
-    return own.awaits_size() ? Instant() : std::min(vouched_until_, own.sure_until());
+    return own.awaits_repair() ? Instant()
+                               : std::min({vouched_until_, own.sure_until(), keys_.readable_until()});
   }
   /// When the last datagram of an outage of all channels was sent.
   [[nodiscard]] Instant lost_until() const { return lost_until_; }
-  /// Takes kKeysChannel too.
   [[nodiscard]] bool drops(ChannelIndex channel) const { return channels_[channel].is_dropped(); }
+  [[nodiscard]] const RelayedKeys& keys() const { return keys_; }
   /// When the oldest was sent that it should count, and that it has neither vouched for nor lost.
   [[nodiscard]] Instant unanswered_since() const;
 
@@ -77,7 +82,8 @@ class UnrepeatedAir {
   double most_loss_ = 0.5;
   std::list<Sent> sent_;
   wire::RelayAnswer answer_;  ///< The last that was taken.
-  wire::ByChannelAndKeys<DoubtedAir> channels_;
+  ByChannel<DoubtedAir> channels_;
+  RelayedKeys keys_;
   Loss recent_;
   Loss vouched_;
   double losing_for_ = 0;  ///< In the spans over which those fade.

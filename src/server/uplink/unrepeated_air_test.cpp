@@ -5,8 +5,6 @@
 #include <functional>
 #include <random>
 
-#include "expected_failure.h"
-
 namespace kestrel::uplink {
 namespace {
 
@@ -134,33 +132,48 @@ TEST_F(AirForARelay, IsHeldUpWhileTheAnswersVouchForNoneOfIt) {
   EXPECT_FALSE(air.is_held_up(now));
 }
 
-/// Each 20 ms has a report on channel 0, with rows and pages, a small one on channel 1, and a frame of keys.
+/// Each 20 ms has a report on channel 0, with rows, sums and pages, a small one on channel 1, and a frame of
+/// keys.
 class FilteredRelay : public testing::Test {
  protected:
   using Filter = std::function<bool(const UnrepeatedAir::Sent&)>;
 
   FilteredRelay() {
     air.bear(0.15);
-    carry(100, [](const auto&) { return false; });
+    air.set_turn_of_keys(std::chrono::seconds(2));
+    carry(100, none);
+  }
+
+  static bool none(const UnrepeatedAir::Sent& /*sent*/) { return false; }
+  static bool keys(const UnrepeatedAir::Sent& sent) { return sent.kind == wire::kVitalKeys; }
+  /// Whether it vouches for any of channel 0's air after then, and does not call it lost.
+  [[nodiscard]] bool vouches_past(Instant time) const {
+    return air.vouched_until(0) > std::max(time, air.lost_until(0));
   }
 
   void carry(int answers, const Filter& drops) {
-    const auto send = [&](ChannelIndex channel, std::size_t size, bool is_vital) {
-      const UnrepeatedAir::Sent sent{++name,  size,    now, std::make_shared<Bytes>(1, channel),
-                                     channel, is_vital};
+    const auto send = [&](ChannelIndex channel, std::size_t size, wire::Vital kind) {
+      const UnrepeatedAir::Sent sent{++name,
+                                     size,
+                                     now,
+                                     std::make_shared<Bytes>(1, channel),
+                                     channel,
+                                     kind,
+                                     kind == wire::kVitalKeys ? std::nullopt : key};
       air.sent(sent);
       if (drops(sent)) return;
       answer.repeated += size;
       answer.last = name;
-      if (is_vital) ++answer.vital[channel];
+      if (kind != wire::kNotVital) ++answer.vital[channel][kind];
     };
     for (; answers > 0; --answers) {
       now += std::chrono::milliseconds(20);
-      for (int page = 0; page < pages; ++page) send(0, 1500, false);
-      send(1, 200, true);
-      send(kKeysChannel, 200, true);
-      for (int row = 0; row < rows; ++row) send(0, 1500, true);
-      send(0, 200, true);
+      for (int page = 0; page < pages; ++page) send(0, 1500, wire::kNotVital);
+      send(1, 200, wire::kVitalSeals);
+      for (const ChannelIndex carrier : carriers) send(carrier, 200, wire::kVitalKeys);
+      for (int row = 0; row < rows; ++row) send(0, 1500, wire::kVitalRows);
+      for (int sum = 0; sum < sums; ++sum) send(0, sum_size, wire::kVitalSums);
+      send(0, 200, wire::kVitalSeals);
       for (const Bytes& datagram :
            air.answered(wire::read_relay_answer(wire::write_relay_answer(answer)).value()))
         ++shown[datagram.front()];
@@ -171,6 +184,10 @@ class FilteredRelay : public testing::Test {
   wire::RelayAnswer answer;
   int pages = 30;
   int rows = 2;
+  int sums = 1;
+  std::vector<ChannelIndex> carriers{kKeysChannel};
+  std::optional<std::uint16_t> key;
+  std::size_t sum_size = 1500;
   std::uint32_t name = 0;
   Instant now{std::chrono::hours(1)};
   wire::ByChannelAndKeys<int> shown{};
@@ -179,7 +196,7 @@ class FilteredRelay : public testing::Test {
 TEST_F(FilteredRelay, DoesNotVouchForTheFirstReportThatItDrops) {
   const Instant sound = now;
   const int shown_before = shown[0];
-  carry(1, [](const auto& sent) { return sent.is_vital && sent.size > 1400; });
+  carry(1, [](const auto& sent) { return sent.kind != wire::kNotVital && sent.size > 1400; });
   for (int answers = 0; answers < 100; ++answers) {
     ASSERT_LE(air.vouched_until(0), std::max(sound, air.lost_until(0))) << answers;
     carry(1, [](const auto& sent) { return sent.size > 1400; });
@@ -192,7 +209,7 @@ TEST_F(FilteredRelay, NorOnAQuietLinkWhoseSmallPacketsPass) {
   const int shown_before = shown[0];
   pages = 0;
   carry(1, large);
-  rows = 0;
+  rows = sums = 0;
   for (int second = 0; second < 30; ++second) {
     carry(49, large);
     pages = 1;
@@ -202,36 +219,132 @@ TEST_F(FilteredRelay, NorOnAQuietLinkWhoseSmallPacketsPass) {
               std::max(Instant(std::chrono::hours(1) + std::chrono::seconds(2)), air.lost_until(0)));
   }
   EXPECT_EQ(shown[0], shown_before);
+  sum_size = 1200;
+  sums = 1;
   carry(300, large);
   EXPECT_EQ(air.vouched_until(0), now) << "packets have been made smaller";
 }
 
 TEST_F(FilteredRelay, NorWhenItDropsOnlyTheRowsOfReportsAndTheirSums) {
-  const Filter rows_and_sums = [](const auto& sent) { return sent.is_vital && sent.size > 1400; };
+  const Filter rows_and_sums = [](const auto& sent) {
+    return sent.kind == wire::kVitalRows || sent.kind == wire::kVitalSums;
+  };
   const Instant sound = now;
+  const int shown_before = shown[0];
   carry(1, rows_and_sums);
   rows = 0;
-  carry(100, rows_and_sums);
-  expect_failure("no repair has come", [&] {
-    EXPECT_LE(air.vouched_until(0), std::max(sound, air.lost_until(0))) << "no repair has come";
-  });
+  for (int answers = 0; answers < 1000; ++answers) {
+    carry(1, rows_and_sums);
+    ASSERT_FALSE(vouches_past(sound)) << answers;
+  }
+  EXPECT_EQ(shown[0], shown_before);
+  EXPECT_TRUE(air.drops(0));
+  const Instant ended = now;
+  carry(2, none);
+  EXPECT_EQ(air.vouched_until(0), now);
+  EXPECT_EQ(air.lost_until(0), ended) << "no repair came before";
+}
+
+TEST_F(FilteredRelay, NorForOneLostRowWhileItDropsTheSums) {
+  const Instant sound = now;
+  const std::uint32_t first_row = name + pages + 3;
+  rows = 20;
+  for (int answers = 0; answers < 1000; ++answers) {
+    carry(1, [&](const auto& sent) { return sent.kind == wire::kVitalSums || sent.name == first_row; });
+    ASSERT_FALSE(vouches_past(sound)) << answers;
+  }
+}
+
+TEST_F(FilteredRelay, NorForRowsThatItDropsUntilEnoughSumsHaveCome) {
+  const Instant sound = now;
+  pages = 1000;
+  rows = 100;
+  carry(1, [](const auto& sent) { return sent.kind == wire::kVitalRows; });
+  rows = 0;
+  carry(80, none);
+  EXPECT_FALSE(vouches_past(sound));
+  carry(20, none);
+  EXPECT_EQ(air.vouched_until(0), now);
+}
+
+TEST_F(FilteredRelay, NorWhenItDropsOnlyTheSeals) {
+  const Filter seals = [](const auto& sent) { return sent.kind == wire::kVitalSeals; };
+  carry(1, seals);
+  const Instant first_dropped = now;
+  for (int answers = 0; answers < 100; ++answers) {
+    carry(1, seals);
+    ASSERT_FALSE(vouches_past(first_dropped)) << answers;
+  }
 }
 
 TEST_F(FilteredRelay, VouchesForEachChannelAndTheKeysSeparately) {
   for (const ChannelIndex dropped : {ChannelIndex{1}, kKeysChannel}) {
+    const bool is_keys = dropped == kKeysChannel;
+    const auto drops = [&] { return is_keys ? air.keys().are_dropped() : air.drops(dropped); };
+    const auto vouched = [&] {
+      return is_keys ? std::min(now, air.keys().sure_until()) : air.vouched_until(dropped);
+    };
     const Instant sound = now;
     const int shown_before = shown[dropped];
     for (int answers = 0; answers < 100; ++answers) {
       carry(1, [&](const auto& sent) { return sent.channel == dropped; });
-      ASSERT_LE(air.vouched_until(dropped), std::max(sound, air.lost_until(dropped))) << answers;
+      ASSERT_LE(vouched(), std::max(sound, is_keys ? air.keys().lost_until() : air.lost_until(dropped)))
+          << answers;
     }
-    EXPECT_TRUE(air.drops(dropped));
+    EXPECT_TRUE(drops());
     EXPECT_EQ(shown[dropped], shown_before);
     EXPECT_GE(air.vouched_until(0), now - std::chrono::milliseconds(20));
-    carry(40, [](const auto&) { return false; });
-    EXPECT_FALSE(air.drops(dropped));
-    EXPECT_EQ(air.vouched_until(dropped), now);
+    carry(40, none);
+    EXPECT_FALSE(drops());
+    EXPECT_EQ(vouched(), now);
   }
+}
+
+TEST_F(FilteredRelay, VouchesAtOnceThroughAChangeOfKeyWhileTheKeysPass) {
+  for (key = 1; key < 4; ++*key) {
+    carry(1, none);
+    EXPECT_EQ(air.vouched_until(0), now);
+  }
+}
+
+TEST_F(FilteredRelay, VouchesForNothingUnderANewKeyWhileTheKeysAreInDoubt) {
+  carriers = {0, 1, kKeysChannel};
+  key = 1;
+  carry(200, none);
+  const Filter of_one_carrier = [](const auto& sent) { return keys(sent) && sent.channel == 0; };
+  carry(2, of_one_carrier);
+  EXPECT_EQ(air.vouched_until(0), now) << "terminals have this key";
+  key = 2;
+  carry(1, of_one_carrier);
+  const Instant changed = now;
+  for (int answers = 0; answers < 100; ++answers) {
+    carry(1, of_one_carrier);
+    ASSERT_LT(air.vouched_until(0), changed) << answers;
+  }
+}
+
+TEST_F(FilteredRelay, NorUntilAWholeTurnOfThemHasFollowedTheirLoss) {
+  key = 1;
+  carry(1, none);
+  carry(100, keys);
+  carry(10, none);
+  key = 2;
+  carry(1, none);
+  const Instant changed = now;
+  carry(80, none);
+  EXPECT_LT(air.vouched_until(0), changed);
+  carry(30, none);
+  EXPECT_EQ(air.vouched_until(0), now);
+}
+
+TEST_F(FilteredRelay, NorForANewSenderOfWhichItHasRepeatedNoKeys) {
+  key = 1;
+  carry(1, none);
+  const Instant sound = now;
+  now += std::chrono::minutes(1);
+  carry(2, keys);
+  EXPECT_LT(air.vouched_until(0), now - std::chrono::milliseconds(20));
+  EXPECT_GE(air.vouched_until(0), sound);
 }
 
 TEST_F(FilteredRelay, IsHardlyHeldUpByOrdinaryLoss) {
@@ -240,14 +353,21 @@ TEST_F(FilteredRelay, IsHardlyHeldUpByOrdinaryLoss) {
   for (int answers = 0; answers < 100'000; ++answers) {
     carry(1, [&](const auto&) { return random() % 20 == 0; });
     waited += now - std::min(air.vouched_until(0), air.vouched_until(1));
-    ASSERT_FALSE(air.drops(0) || air.drops(1) || air.drops(kKeysChannel));
+    ASSERT_FALSE(air.drops(0) || air.drops(1) || air.keys().are_dropped());
   }
   EXPECT_EQ(air.lost_until(0), Instant());
   EXPECT_LT(waited / 100'000, std::chrono::milliseconds(10));
 }
 
+TEST(RelayAnswer, CountsEveryKindOnEveryChannel) {
+  wire::RelayAnswer answer;
+  for (std::uint16_t count = 0; auto& kinds : answer.vital)
+    std::ranges::generate(kinds, [&] { return ++count; });
+  EXPECT_EQ(wire::read_relay_answer(wire::write_relay_answer(answer)).value().vital, answer.vital);
+}
+
 TEST(RelayAnswer, ThatIsCutShortIsNone) {
-  Bytes datagram = wire::write_relay_answer({.vital = {1, 2}});
+  Bytes datagram = wire::write_relay_answer({.vital = {{{1, 2}}}});
   for (datagram.pop_back(); !datagram.empty(); datagram.pop_back())
     EXPECT_FALSE(wire::read_relay_answer(datagram));
 }

@@ -35,18 +35,21 @@ class RelayOutputs {
     Instant time;
     std::uint64_t bytes = 0;
     std::uint32_t last = 0;
-    wire::ByChannelAndKeys<std::uint16_t> vital{};
+    wire::VitalCounts vital{};
   };
 
   void count_answered_runs();
+  void count_delivered_keys();
 
   peers::FoldedLog warnings_;
   uplink::Destinations outputs_;
   ChannelSet channels_;
   std::deque<Run> unanswered_;  ///< They count as lost after a few seconds.
+  /// The seals of keys among those, until they are out of doubt. Nothing else waits for that.
+  std::deque<std::pair<Instant, ChannelIndex>> doubted_keys_;
   std::uint64_t repeated_ = 0;
   std::uint32_t last_ = 0;
-  wire::ByChannelAndKeys<std::uint16_t> vital_{};
+  wire::VitalCounts vital_{};
   bool has_sent_ = false;           ///< Since the last review.
   std::uint64_t failed_sends_ = 0;  ///< As of the last review.
   Instant review_due_;
