@@ -102,6 +102,22 @@ def test_a_destination_that_nothing_watches_must_be_declared(make_feed, tmp_path
         assert arrives(feed.start(), desk)
 
 
+def test_a_relay_answers_from_the_address_that_it_was_sent_to(make_feed):
+    feed = make_feed(start=False)
+    set_air(feed, 'destinations = ["127.0.0.50:9101"]')
+    with relay("0.0.0.0:9101", "--to", SITE_GROUP, "--interface", "lo"):
+        with dropping("udp sport 9101 ip saddr != 127.0.0.50"):
+            wait_until(lambda: write(feed.start()), "an acknowledgement")
+
+
+def test_the_air_passes_a_hop_that_drops_what_it_may_not_fragment(make_feed, tmp_path):
+    feed = make_feed(start=False)
+    set_air(feed, f'destinations = ["{NEAR}"]')
+    with desk_on(SITE_GROUP, feed, tmp_path) as desk, relay(NEAR, "--to", SITE_GROUP, "--interface", "lo"):
+        with dropping("udp dport { 9101, 9104, 10104 } ip frag-off & 0x4000 != 0"):
+            assert arrives(feed.start(), desk)
+
+
 def test_a_relay_vouches_only_for_its_own_channels(make_feed, tmp_path):
     feed = make_feed(*CHANNELS, start=False)
     set_air(feed, f'destinations = ["{NEAR}", "{FAR}"]')

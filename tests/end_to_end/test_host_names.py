@@ -1,4 +1,4 @@
-"""Servers that are known by name. Each test has a mount namespace, with an /etc/hosts of its own."""
+"""Servers and relays that are known by name. Each test has a mount namespace and its own /etc/hosts."""
 
 import ctypes
 import socket
@@ -7,6 +7,8 @@ import pytest
 
 from harness import kestrel, wait_until
 from rig.programs import run
+from test_evidence import SITE_GROUP, refuses, relay, write
+from test_links import set_air
 
 CLONE_NEWNS = 0x20000
 ADDRESSES = {f"h{number}.test": f"127.0.1.{number}" for number in range(1, 6)}
@@ -16,8 +18,8 @@ ADDRESSES = {f"h{number}.test": f"127.0.1.{number}" for number in range(1, 6)}
 def resolve_only(tmp_path):
     """Gives a function that sets the names that resolve, for this thread and all that it starts."""
 
-    def set_names(names):
-        lines = (f"{ADDRESSES[name]} {name}\n" for name in names)
+    def set_names(names, addresses=ADDRESSES):
+        lines = (f"{addresses[name]} {name}\n" for name in names)
         (tmp_path / "hosts").write_text("127.0.0.1 localhost\n" + "".join(lines))
 
     assert ctypes.CDLL(None).unshare(CLONE_NEWNS) == 0
@@ -71,3 +73,19 @@ def test_a_server_whose_own_name_is_on_loopback_says_so(resolve_only, make_feed,
     )
     server = make_feed(*options, servers=3, start=False).servers[0]
     assert "loopback address 127.0.1.1" in kestrel("serve", server.config, check=False).stderr
+
+
+@pytest.mark.parametrize("sender", ["the server", "a relay"])
+def test_the_air_follows_a_relay_whose_name_moves(resolve_only, make_feed, sender):
+    feed = make_feed(start=False)
+    first = "h1.test:9101" if sender == "the server" else "127.0.0.1:9102"
+    set_air(feed, f'destinations = ["{first}"]')
+    to_site = "--to", SITE_GROUP, "--interface", "lo"
+    with relay("127.0.0.1:9102", "--to", "h1.test:9101"):
+        with relay("127.0.1.1:9101", *to_site):
+            feed.start()
+            wait_until(lambda: write(feed), "an acknowledgement")
+        with relay("127.0.1.2:9101", *to_site):
+            assert refuses(feed, "at 127.0.1.1" if sender == "the server" else "cannot pass the air on")
+            resolve_only(["h1.test"], {"h1.test": "127.0.1.2"})
+            wait_until(lambda: write(feed), "publishing to resume")

@@ -15,6 +15,7 @@
 #include <utility>
 
 #include "base/os/clock.h"
+#include "base/os/socket_control.h"
 #include "base/os/udp_diagnosis.h"
 
 namespace kestrel::os {
@@ -32,7 +33,9 @@ constexpr int kOff = 0;
 constexpr int kStamping = SOF_TIMESTAMPING_RX_SOFTWARE | SOF_TIMESTAMPING_SOFTWARE;
 
 struct alignas(cmsghdr) Control {
-  std::array<char, CMSG_SPACE(3 * sizeof(timespec)) + CMSG_SPACE(sizeof(int))> bytes;
+  std::array<char,
+             CMSG_SPACE(3 * sizeof(timespec)) + CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(in_pktinfo))>
+      bytes;
 };
 
 /// The room for one drain. Sockets borrow it in turn, since a terminal has two for each channel.
@@ -146,6 +149,8 @@ UdpReceiver::UdpReceiver(const ListenSettings& settings)
     membership_.emplace(socket_, settings.address, settings.interface, settings.sources);
     return;
   }
+  if (settings.address.host == INADDR_ANY)
+    set_option(socket_, IPPROTO_IP, IP_PKTINFO, kOn, "local addresses");
   find_interface(settings.interface);  // It is not used, but a wrong name is a mistake.
   if (!settings.sources.empty())
     throw InputError(fmt::format("only a group can have sources, and {} is not one", address().text()));
@@ -179,8 +184,8 @@ std::size_t UdpReceiver::drain(const Handler& handler, const std::function<bool(
     if (result < 0 && errno != EAGAIN) break;
     const auto taken = static_cast<std::size_t>(std::max(result, 0));
     clock_.observe(read_clocks());
-    for (const sockaddr_in& from : std::span(senders).first(membership_ ? 0 : taken)) note_sender(from);
     for (mmsghdr& message : std::span(messages).first(taken)) {
+      if (!membership_) note_sender(message.msg_hdr);
       const std::uint64_t earlier = counters_.datagrams;
       if (deliver(message, handler) <= began) queued += counters_.datagrams - earlier;
     }
@@ -193,16 +198,24 @@ std::size_t UdpReceiver::drain(const Handler& handler, const std::function<bool(
   return counters_.datagrams - before;
 }
 
-void UdpReceiver::note_sender(const sockaddr_in& from) {
-  const UdpAddress sender{.host = ntohl(from.sin_addr.s_addr), .port = ntohs(from.sin_port)};
+void UdpReceiver::note_sender(msghdr& message) {
+  const auto& from = *static_cast<const sockaddr_in*>(message.msg_name);
+  const std::pair sender(
+      UdpAddress{.host = ntohl(from.sin_addr.s_addr), .port = ntohs(from.sin_port)},
+      find_control<in_pktinfo>(message, IPPROTO_IP, IP_PKTINFO).value_or(in_pktinfo()).ipi_spec_dst.s_addr);
   if (senders_.size() < kMostSenders && std::ranges::count(senders_, sender) == 0) senders_.push_back(sender);
 }
 
 void UdpReceiver::reply(ByteView datagram) {
-  for (const UdpAddress sender : std::exchange(senders_, {})) {
-    const sockaddr_in to = sender.to_socket_address();
-    sendto(socket_.get(), datagram.data(), datagram.size(), 0, reinterpret_cast<const sockaddr*>(&to),
-           sizeof to);
+  for (const auto& [sender, local] : std::exchange(senders_, {})) {
+    sockaddr_in to = sender.to_socket_address();
+    iovec bytes{const_cast<std::uint8_t*>(datagram.data()), datagram.size()};
+    msghdr message{.msg_name = &to, .msg_namelen = sizeof to, .msg_iov = &bytes, .msg_iovlen = 1};
+    // The routes may choose another of the machine's addresses, which a firewall would take for a stranger's.
+    const in_pktinfo source{.ipi_spec_dst = {local}};
+    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof source)> control{};
+    if (local != INADDR_ANY) attach_control(message, control, IPPROTO_IP, IP_PKTINFO, source);
+    sendmsg(socket_.get(), &message, 0);
   }
 }
 

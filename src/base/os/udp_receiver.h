@@ -46,8 +46,8 @@ class UdpReceiver {
   /// It ends early if there is a `stop`, and that gives true.
   std::size_t drain(const Handler& handler, const std::function<bool()>& stop = nullptr);
 
-  /// Sends this to the first few who have sent something to a unicast address since the last call. A link
-  /// may go one way, so failures are ignored.
+  /// Sends this to the first few who have sent something to a unicast address since the last call, from the
+  /// address that each used. A link may go one way, so failures are ignored.
   void reply(ByteView datagram);
 
   /// Blocks until something is queued, the timeout passes or a signal arrives.
@@ -68,7 +68,7 @@ class UdpReceiver {
   [[nodiscard]] ClockReading read_clocks() const;
   /// Gives their arrival.
   std::optional<Instant> deliver(mmsghdr& message, const Handler& handler);
-  void note_sender(const sockaddr_in& from);
+  void note_sender(msghdr& message);
   void learn_charge(std::size_t queued_bytes, std::size_t datagrams);
   void watch_for_silence(bool heard);
   [[nodiscard]] std::optional<std::string> rejoin_and_diagnose();
@@ -78,7 +78,7 @@ class UdpReceiver {
   Descriptor socket_;
   std::optional<std::string> buffer_warning_;
   SocketCounters counters_;
-  std::vector<UdpAddress> senders_;
+  std::vector<std::pair<UdpAddress, in_addr_t>> senders_;  ///< Each with the local address that it sent to.
   /// Of the buffer, for a datagram. Some drivers give each a whole page, which counts along with its header.
   std::size_t charge_ = 4096 + 256;
   Instant charge_check_due_;

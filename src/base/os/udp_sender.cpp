@@ -11,6 +11,8 @@
 
 #include "base/os/channel_group.h"
 #include "base/os/clock.h"
+#include "base/os/socket_control.h"
+#include "base/record/assert.h"
 #include "base/record/keys_channel.h"
 
 namespace kestrel::os {
@@ -64,15 +66,7 @@ int send_segments(const Descriptor& socket, UdpAddress destination, std::span<co
                  .msg_iovlen = batch.size()};
   const auto segment = static_cast<std::uint16_t>(batch.front().size());
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof segment)> control{};
-  if (batch.size() > 1) {
-    message.msg_control = control.data();
-    message.msg_controllen = control.size();
-    cmsghdr* header = CMSG_FIRSTHDR(&message);
-    header->cmsg_len = CMSG_LEN(sizeof segment);
-    header->cmsg_level = SOL_UDP;
-    header->cmsg_type = UDP_SEGMENT;
-    std::memcpy(CMSG_DATA(header), &segment, sizeof segment);
-  }
+  if (batch.size() > 1) attach_control(message, control, SOL_UDP, UDP_SEGMENT, segment);
   if (sendmsg(socket.get(), &message, 0) >= 0) return 0;
   const int error = errno;
   // With IP_RECVERR, an ICMP error about an earlier datagram fails this call, which must not cost these ones.
@@ -93,6 +87,8 @@ UdpSender::UdpSender(const SenderSettings& settings)
     set_option(socket, SOL_SOCKET, SO_SNDBUF, kSendBufferBytes, "send buffer");
     set_option(socket, IPPROTO_IP, IP_TOS, settings.dscp << 2, "DSCP");  // The low two bits are for ECN.
     set_option(socket, IPPROTO_IP, IP_MULTICAST_TTL, settings.hops, "multicast hops");
+    // No ICMP error comes back from a group or over a one-way link, so a narrower hop must fragment.
+    set_option(socket, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DONT, "fragmenting");
     // Otherwise the kernel reports success for a datagram that the interface's queue has dropped.
     set_option(socket, IPPROTO_IP, IP_RECVERR, 1, "reports of errors");
     lines_.push_back({destination, std::move(socket)});
@@ -130,6 +126,13 @@ bool UdpSender::send(std::span<const Bytes> datagrams) {
   if (counters_.failed == failed_before) return true;
   choose_interface_again();
   return false;
+}
+
+void UdpSender::redirect(UdpAddress destination) {
+  KESTREL_ASSERT(lines_.size() == 1);
+  lines_.front().destination = destination;
+  take_reply();
+  bounce_ = 0;
 }
 
 Bytes UdpSender::take_reply() {

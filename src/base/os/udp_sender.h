@@ -41,6 +41,9 @@ class UdpSender {
   /// made again is found by itself.
   bool send(std::span<const Bytes> datagrams);
 
+  /// For a sender with one destination. The replies and errors that have come from the last one are dropped.
+  void redirect(UdpAddress destination);
+
   /// The errno of the latest ICMP error that a send has found since the last call, or zero. The kernel took
   /// that datagram, and it did not arrive. ARP's failure is such an error too.
   int take_bounce() { return std::exchange(bounce_, 0); }

@@ -57,6 +57,14 @@ std::optional<DestinationHealth::Error> Destination::send(std::span<const Bytes>
   return error;
 }
 
+void Destination::move_to(os::UdpAddress next, Instant now) {
+  sender.redirect(parsed = next);
+  unrepeated = {};
+  answer.reset();
+  broken_at.fill(now);
+  health.moved();
+}
+
 void Destination::count_air(ChannelIndex channel, std::span<const Bytes> datagrams, std::uint64_t refused,
                             Instant now) {
   if (refused == 0 && !(ChannelSet::every() - health.answers().channels()).has(channel)) {
@@ -111,6 +119,10 @@ Evidence Destination::evidence(Lineage lineage, const HeardVersions& heard, Inst
 }
 
 std::string Destination::explain(Instant now) const {
+  return address == parsed.text() ? reason(now) : fmt::format("at {}, {}", parsed.host_text(), reason(now));
+}
+
+std::string Destination::reason(Instant now) const {
   const RelayAnswers& answers = health.answers();
   if (health.has_error(now)) return cause;
   if (answers.silent() && !answers.ever())

@@ -6,6 +6,7 @@
 #include "base/os/udp_sender.h"
 #include "server/uplink/deliveries.h"
 #include "server/uplink/destination_health.h"
+#include "server/uplink/moved_address.h"
 #include "server/uplink/unrepeated_air.h"
 
 namespace kestrel::uplink {
@@ -19,6 +20,8 @@ struct Destination {
   /// Gives the kind of ICMP error that has come back, if one has. The caller tells `health` of that.
   std::optional<DestinationHealth::Error> send(std::span<const Bytes> datagrams, Instant now,
                                                const Warn& warn);
+  /// Sends to that address from now on. Nothing that was sent to the last one is vouched for any more.
+  void move_to(os::UdpAddress next, Instant now);
   /// Call after sending one channel's air, of which the kernel `refused` so many datagrams.
   void count_air(ChannelIndex channel, std::span<const Bytes> datagrams, std::uint64_t refused, Instant now);
 
@@ -30,12 +33,14 @@ struct Destination {
   [[nodiscard]] ChannelSet needed_for() const;
   [[nodiscard]] Evidence evidence(Lineage lineage, const HeardVersions& heard, Instant now) const;
   [[nodiscard]] bool lacks_keys() const { return loses_keys || unrepeated.keys().are_dropped(); }
+  /// Why it fails, and where its name has led.
   [[nodiscard]] std::string explain(Instant now) const;
 
   std::string address;
   os::UdpAddress parsed;
   std::string interface;
   os::UdpSender sender;
+  MovedAddress moved;
   DestinationHealth health;
   UnrepeatedAir unrepeated;
   std::optional<wire::RelayAnswer> answer;  ///< The latest since the last review.
@@ -53,6 +58,9 @@ struct Destination {
   std::optional<Instant> keys_refused_since;
   bool loses_keys = false;  ///< Until some leave. No channel can be read for long without them.
   bool probed = false;      ///< At the last round of probes.
+
+ private:
+  [[nodiscard]] std::string reason(Instant now) const;
 };
 
 }  // namespace kestrel::uplink

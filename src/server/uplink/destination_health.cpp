@@ -45,6 +45,11 @@ void DestinationHealth::failed(Error error, Instant now, std::int64_t rivals) {
 
 void DestinationHealth::rest(Instant now) { rests_until_ = now + kRest; }
 
+void DestinationHealth::moved() {
+  last_error_.reset();
+  rests_until_ = {};
+}
+
 void DestinationHealth::accepted() {
   if (error_ == Error::kRefused) last_error_.reset();
 }

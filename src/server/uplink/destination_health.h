@@ -32,6 +32,8 @@ class DestinationHealth {
   void failed(Error error, Instant now, std::int64_t rivals = 0);
   /// Sends nothing for a while, so that a router may refuse another destination aloud.
   void rest(Instant now);
+  /// Its name has led to another address, to which the errors so far do not apply.
+  void moved();
   /// The kernel has taken packets, which may yet bounce.
   void accepted();
   /// Probes begin while errors about another destination use up the host's allowance, so one may be late.

@@ -1,5 +1,6 @@
 #include "server/uplink/destinations.h"
 
+#include <fmt/format.h>
 #include <pthread.h>
 
 #include "base/os/carrier.h"
@@ -153,6 +154,15 @@ bool Destinations::take_answers(Instant now) {
   return std::ranges::any_of(destinations_, awaits_answer);
 }
 
+void Destinations::follow_name(Destination& failing, Instant now) {
+  const std::optional<os::UdpAddress> next = failing.moved.look_up(failing.address, failing.parsed, now);
+  if (!next) return;
+  warn_(fmt::format("{} has moved from {} to {}", failing.address, failing.parsed.host_text(),
+                    next->host_text()));
+  const std::scoped_lock lock(mutex_);
+  failing.move_to(*next, now);
+}
+
 void Destinations::review(const failover::Reach& all, Instant now) {
   // Another server may know any of these relays by another address.
   const bool stranger_is_lossy = std::ranges::any_of(all.lossy, [&](const std::string& address) {
@@ -167,6 +177,7 @@ void Destinations::review(const failover::Reach& all, Instant now) {
     if (fails_others && are_several) destination.unrepeated.expect_fades();
     health.compare_with_others(fails_others, names(all.repeating, destination));
     health.review(all, now);
+    if (health.failing(now)) follow_name(destination, now);
     if (destination.parsed.is_multicast()) continue;
     take_answer(destination, now);
     const bool keeps_losing =
@@ -212,8 +223,12 @@ void Destinations::watch_carriers(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "kestrel-carrier");
   do {
     std::vector<std::string> unplugged;
-    for (const Destination& destination : destinations_)
-      unplugged.push_back(os::unplugged_interface(destination.parsed, destination.interface));
+    for (const Destination& destination : destinations_) {
+      std::unique_lock lock(mutex_);
+      const os::UdpAddress address = destination.parsed;
+      lock.unlock();
+      unplugged.push_back(os::unplugged_interface(address, destination.interface));
+    }
     const std::scoped_lock lock(mutex_);
     unplugged_.swap(unplugged);
   } while (!os::stopped_during(2 * kProbeInterval, stop));

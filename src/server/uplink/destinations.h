@@ -66,6 +66,7 @@ class Destinations {
   const Turns& in_turn();
   void send_run(ChannelIndex channel, std::span<const Bytes> run, Instant now);
   void air_to(Destination& destination, ChannelIndex channel, std::span<const Bytes> run, Instant now);
+  void follow_name(Destination& failing, Instant now);
   void take_answer(Destination& relay, Instant now);
   void send_to(Destination& destination, std::span<const Bytes> datagrams, Instant now);
   /// A router has one allowance of errors for each sender, and every packet that it refuses uses that up. So
@@ -77,7 +78,7 @@ class Destinations {
   Warn warn_;
   std::vector<Destination> destinations_;
   Turns turns_;
-  std::mutex mutex_;
+  std::mutex mutex_;                    ///< Also held to change a destination's address.
   std::vector<std::string> unplugged_;  ///< By destination, under the mutex.
   std::jthread carrier_thread_;
 };
