@@ -38,6 +38,62 @@ After an answer that lacks one, `DoubtedAir` holds that channel until more of it
 
 A relay that feeds further ones counts a channel only once they are out of doubt. Passing their losses on instead would add up those of all its outputs.
 
+## Rows, sums and seals
+
+One count for all of a channel's reports let the kinds vouch for each other. A filter that picked out the rows and their sums passed the seals and the pages, which ended the doubt, and a model tester found
+writes up to 47 s late. The same held for a filter of the seals alone, and for one of the sums beside ordinary loss. So the relay now counts the seals, the rows and the sums of each channel apart.
+
+| Option | Outcome |
+|---|---|
+| One sum for each lost row | Exact but for sections and classes, which enciphered air does not show a relay. At 10% loss a large report's short sums are too few, so the monitors would be kept from it, and each replay would add to the debt. Not built. |
+| One later sum | It lets a few long sums vouch for a report that was dropped whole. Not built. |
+| One sum for each lost row beyond the share that terminals bear, and one later sum at least | Chosen. Only a sum that was sent after the last row of its answer counts as later. The mean added wait at 5% loss is still under 10 ms. |
+
+An outage now lasts until something that can mend it has come. Before, the time under such a filter counted as time for repair.
+An answer has three bytes for each count in use, so 36 on a busy feed of one channel. Senders read only 64 bytes of one, which would have left a relay of 13 channels unheard. They now read 512.
+
+## Keys
+
+The feed uses a key once a monitor has heard it, which may be through another destination. The last two bytes of an enciphered packet name its key, so the sender sees each change.
+
+| Option | Outcome |
+|---|---|
+| Hold every acknowledgement while a seal of keys is in doubt | Each ordinary loss would cost two more seals, which is up to 10 s on the slowest carrier. Not built. |
+| Hold the key until every relay has had it | One dead relay would put off every revocation. Not built. |
+| Give the monitors only the keys that all relays repeated | One dead relay would deafen them on every channel. Not built. |
+| Vouch for air under a new key only once that relay's keys are out of doubt, and have flowed for a turn since they were last lost | Chosen, as `RelayedKeys`. It costs nothing while the key stays, or while the keys pass. Each carrier's keys count apart. |
+
+A new sender cannot know what became of its predecessor's keys. It waits for its own first seal to be repeated, and for whatever a turn takes over 5 s.
+A relay counts a seal of keys only once its further relays are sure of it, and holds nothing else up for that.
+
+## Rows, sums and seals
+
+One count for all of a channel's reports let the kinds vouch for each other. A filter that picked out the rows and their sums passed the seals and the pages, which ended the doubt, and a model tester found
+writes up to 47 s late. The same held for a filter of the seals alone, and for one of the sums beside ordinary loss. So the relay now counts the seals, the rows and the sums of each channel apart.
+
+| Option | Outcome |
+|---|---|
+| One sum for each lost row | Exact but for sections and classes, which enciphered air does not show a relay. At 10% loss a large report's short sums are too few, so the monitors would be kept from it, and each replay would add to the debt. Not built. |
+| One later sum | It lets a few long sums vouch for a report that was dropped whole. Not built. |
+| One sum for each lost row beyond the share that terminals bear, and one later sum at least | Chosen. Only a sum that was sent after the last row of its answer counts as later. The mean added wait at 5% loss is still under 10 ms. |
+
+An outage now lasts until something that can mend it has come. Before, the time under such a filter counted as time for repair.
+An answer has three bytes for each count in use, so 36 on a busy feed of one channel. Senders read only 64 bytes of one, which would have left a relay of 13 channels unheard. They now read 512.
+
+## Keys
+
+The feed uses a key once a monitor has heard it, which may be through another destination. The last two bytes of an enciphered packet name its key, so the sender sees each change.
+
+| Option | Outcome |
+|---|---|
+| Hold every acknowledgement while a seal of keys is in doubt | Each ordinary loss would cost two more seals, which is up to 10 s on the slowest carrier. Not built. |
+| Hold the key until every relay has had it | One dead relay would put off every revocation. Not built. |
+| Give the monitors only the keys that all relays repeated | One dead relay would deafen them on every channel. Not built. |
+| Vouch for air under a new key only once that relay's keys are out of doubt, and have flowed for a turn since they were last lost | Chosen, as `RelayedKeys`. It costs nothing while the key stays, or while the keys pass. Each carrier's keys count apart. |
+
+A new sender cannot know what became of its predecessor's keys. It waits for its own first seal to be repeated, and for whatever a turn takes over 5 s.
+A relay counts a seal of keys only once its further relays are sure of it, and holds nothing else up for that.
+
 ## An outage
 
 `Deliveries` has a row for each destination and channel. Evidence is a stretch of versions, and the versions between a row and its next stretch were missed.
@@ -48,6 +104,34 @@ Those are counted in versions that the monitors heard, so an outage of all desti
 | Air every page after any outage | A relay's restart, or any takeover, would stop publishing for a cycle. |
 | Replay the outage | Terminals give a hole up within half a second unless a replay was promised, and sound sites would wait behind it. |
 | Wait for repair where it reaches, and otherwise give the reports up | Chosen. Giving up is already in the log, with its refusal and its sweep of the pages. |
+
+## An outage before a start of all
+
+The rows were in memory, so a start took every earlier version for delivered.
+
+| Option | Outcome |
+|---|---|
+| Ask the relay what it missed | It cannot read versions in enciphered air, and the usual outage is its own death. Not built. |
+| Keep the rows in a file | No disk is trusted, and a file that is a second old would cost each crash a cycle. Not built. |
+| Log only what was delivered as heard | A dead relay would hold back every checkpoint and trim. Not built. |
+| Have each entry say how many heard reports were undelivered | Chosen. It takes a byte for each channel, and none on a feed with one destination. |
+
+That alone was not enough. A new lineage begins new streams, so its repair mends nothing from before, however short the outage. And the log is always a round trip behind the relays, so every start looks like a short outage.
+The first sender therefore begins with the undelivered reports if there are at most 32, and any more cost a turn of the pages. An ordinary restart gives nothing up (`test_a_start_of_all_waits_for_the_pages_only_after_an_outage`).
+
+## An outage before a start of all
+
+The rows were in memory, so a start took every earlier version for delivered.
+
+| Option | Outcome |
+|---|---|
+| Ask the relay what it missed | It cannot read versions in enciphered air, and the usual outage is its own death. Not built. |
+| Keep the rows in a file | No disk is trusted, and a file that is a second old would cost each crash a cycle. Not built. |
+| Log only what was delivered as heard | A dead relay would hold back every checkpoint and trim. Not built. |
+| Have each entry say how many heard reports were undelivered | Chosen. It takes a byte for each channel, and none on a feed with one destination. |
+
+That alone was not enough. A new lineage begins new streams, so its repair mends nothing from before, however short the outage. And the log is always a round trip behind the relays, so every start looks like a short outage.
+The first sender therefore begins with the undelivered reports if there are at most 32, and any more cost a turn of the pages. An ordinary restart gives nothing up (`test_a_start_of_all_waits_for_the_pages_only_after_an_outage`).
 
 ## A replay that was promised too late
 
@@ -63,8 +147,6 @@ that was then replayed and acknowledged. In simulated time, with a cache of 640 
 
 ## What it leaves
 
-- A start of all the servers begins the rows afresh. To the terminals behind a relay that was down before it, that outage is a fade.
-- A filter that picks out the rows of reports and their sums, by their flow, passes seals and pages, which end the doubt. A model tester found writes up to 47 s late. The relay would have to count the sums too.
-- A filter that drops only the keys is known after eight of their packets. A key that comes into use before that can reach the monitors through another destination.
+- A relay cannot tell which section or class a sum mends. Ordinary loss is taken to be mended, as it is on the way from the relay to the terminals.
 - The promise of a replay races with the terminals' half second. Monitors that are deaf, or over about 0.25 s away, can still make it late.
 - Handovers and health still read `Reach`, and not the rows.
