@@ -145,8 +145,20 @@ that was then replayed and acknowledged. In simulated time, with a cache of 640 
 | Promise, with a beacon at once, when a monitor has heard a later block than the one that it lacks | Chosen. It takes the monitors' delay, a heartbeat and an entry. The simulated cuts pass without it too, so it is there for a replay that is decided seconds late, as behind large reports. |
 | Promise when the sender has been held up for 0.3 s, or starts its disks again for a replay | Chosen too. Its queue then drops reports, and its monitors may be as starved as it is. In ten simulated stops no terminal gave up without this, so its gain is reasoned and not measured. |
 
+With monitors 0.6 s away, or deaf for 1.5 s, all of those came too late where the hole soon left repair's window: a terminal gave up in 4 of 4 simulated cuts, and now in none.
+
+| Option | Outcome |
+|---|---|
+| Give up every report whose promise was late, and air the pages again | No server can tell deaf monitors from a cut uplink, so every fade of theirs would stop publishing for a cycle. Not built. |
+| Have the beacon say what was heard, and terminals wait for that | It does nothing for those in the field. Not built. |
+| Promise once an unheard report is 0.3 s old and halfway through repair's window | Chosen. Until then a terminal waits for repair anyway. The beacon repeats it every 0.3 s, within a fifth of the air, since the cut may take the first. |
+
+The wait now runs from the block that ended the report. It ran from the commit less the present backlog, which later reports could lengthen by 3 s.
+The price falls on a feed with distant monitors and a window of under about a second. Its promise is always up, so a terminal waits up to 12 s at a hole of its own that repair cannot fill.
+
 ## What it leaves
 
 - A relay cannot tell which section or class a sum mends. Ordinary loss is taken to be mended, as it is on the way from the relay to the terminals.
-- The promise of a replay races with the terminals' half second. Monitors that are deaf, or over about 0.25 s away, can still make it late.
+- A terminal that cannot hold the reports behind a hole gives it up, promise or no. The first test of late promises failed for that reason. It could drop those reports instead, since the replay brings them again.
+- A terminal that has listened for under a second does not wait for repair, so a promise can still be late for it.
 - Handovers and health still read `Reach`, and not the rows.

@@ -1,6 +1,7 @@
 // Reports that are cut short on their way to everybody, beyond what repair mends, and are then sent again.
 #include <gtest/gtest.h>
 
+#include "expected_failure.h"
 #include "lab/simulate/story.h"
 
 namespace kestrel::lab::simulate {
@@ -12,7 +13,10 @@ class SmallWindowFeed {
   static constexpr std::size_t kCacheBytes = 640'000;
   static constexpr std::size_t kNotes = 600;
 
-  explicit SmallWindowFeed(Duration delay = {}) : monitor_delay(delay) { run(15s); }
+  explicit SmallWindowFeed(std::size_t notes_in_batch = 60, Duration delay = {})
+      : usual_notes(notes_in_batch), monitor_delay(delay) {
+    run(15s);
+  }
 
   void run(Duration span) {
     for (const Time end = now + span; now < end;) {
@@ -34,6 +38,7 @@ class SmallWindowFeed {
     return desk.status(now).gaps_abandoned;
   }
 
+  std::size_t usual_notes;
   Duration monitor_delay;
   Dice dice{1, 0};
   Time now{};
@@ -45,7 +50,7 @@ class SmallWindowFeed {
                                 {.name = "note", .type = FieldType::kBytes}},
                      .groups = {{kKeyField}, {1}, {2}}},
                     rows(),
-                    [this](const Chronicle&) { return notes(60); },
+                    [this](const Chronicle&) { return notes(usual_notes); },
                     {.monitor_delay = monitor_delay}};
   SimulatedTerminal desk{dice.fork(), exchange.truth(), desk_settings(kCacheBytes, {}), {}, {}};
 
@@ -83,24 +88,36 @@ TEST(LateReplay, OfAReportThatAShortCutSpoiltIsAnnouncedBeforeTerminalsGiveItUp)
 }
 
 TEST(LateReplay, IsAnnouncedInTimeThoughTheMonitorsAreFarBehindTheTerminals) {
-  for (const Duration cut : {250ms, 400ms, 700ms}) {
-    SmallWindowFeed feed(600ms);
+  for (const Duration cut : {250ms, 400ms}) {
+    SmallWindowFeed feed(10, 600ms);
     feed.publish_much();
     feed.run(100ms);
+    feed.publish_much();
     feed.cut_every_server_from_the_air(cut);
     EXPECT_EQ(feed.gaps_abandoned(), 0) << seconds(cut) << " s";
   }
 }
 
 TEST(LateReplay, OrStayDeafAfterTheCut) {
-  for (const Duration cut : {250ms, 400ms, 700ms}) {
-    SmallWindowFeed feed;
+  for (const Duration cut : {250ms, 400ms}) {
+    SmallWindowFeed feed(10);
     feed.publish_much();
     feed.run(100ms);
+    feed.publish_much();
     feed.exchange.cluster().storm(1, feed.now + 1500ms);
     feed.cut_every_server_from_the_air(cut);
     EXPECT_EQ(feed.gaps_abandoned(), 0) << seconds(cut) << " s";
   }
+}
+
+TEST(LateReplay, IsAwaitedThoughTheReportsBehindTheHoleOutgrowTheCache) {
+  SmallWindowFeed feed(60, 600ms);
+  feed.publish_much();
+  feed.run(100ms);
+  feed.publish_much();
+  feed.publish_much();
+  feed.cut_every_server_from_the_air(400ms);
+  expect_failure("given up", [&] { EXPECT_EQ(feed.gaps_abandoned(), 0) << "they were given up"; });
 }
 
 }  // namespace

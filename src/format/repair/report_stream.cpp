@@ -10,8 +10,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// How late a report may be by itself: through reordering, or on a second line that lags the first.
-constexpr Duration kLateness = 500ms;
 /// A replay is promised for as long as the monitors are deaf, but this receiver may have had a fade of its
 /// own.
 constexpr Duration kLongestWaitForReplay = kOnAirDeadline + 2s;
@@ -181,7 +179,7 @@ bool ReportStream::repairable() const {
 void ReportStream::pass_hopeless_holes(Instant now) {
   for (const auto& [version, start] : starts_) {
     if (start.position <= decoder_->first_missing(cursor_)) continue;
-    if (now - start.heard <= kLateness || repairable()) return;
+    if (now - start.heard <= kWaitForLateReport || repairable()) return;
     cursor_ = start.position;
     resumed_at_ = version;
   }
@@ -204,7 +202,7 @@ bool ReportStream::give_up(const Patience& patience, Instant now) {
   const double share_heard = static_cast<double>(starts_.size()) / static_cast<double>(sent);
   const Duration for_replay = calm() <= kLongestWaitForReplay ? kLongestWaitInLoss : kLongestWaitForReplay;
   const bool hopeful =
-      now - noticed <= kLateness ||
+      now - noticed <= kWaitForLateReport ||
       (followed >= patience.least_to_lose && repairable() && waited <= patience.for_repair) ||
       (patience.replay_pending && waited * share_heard <= for_replay);
   if (hopeful && !patience.out_of_memory) return false;
