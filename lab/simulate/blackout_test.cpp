@@ -173,7 +173,10 @@ TEST(OwnFade, ShortFadesAfterItDoNotProlongTheWaitForAReplayThatMissesItsHole) {
 }
 
 TEST(OwnFade, NorDoesAReportThatIsLostInEverySecond) {
-  expect_failure("no answer with fades", [] { expect_answer_between_fades(900ms, 150ms); });
+  expect_failure("no answer with fades", [] {
+    // Fades that keep step with the blocks may fall between them, and take no report.
+    for (const Duration apart : {900ms, 830ms, 470ms}) expect_answer_between_fades(apart, 150ms);
+  });
 }
 
 TEST(LongBlackout, NewReportsAirWithinTenSecondsOfAStormAtTheMonitors) {
