@@ -1,6 +1,9 @@
 """The Python package, on a real feed."""
 
+import copy
+import dataclasses
 import os
+import pickle
 import signal
 import subprocess
 import sys
@@ -100,6 +103,36 @@ def test_a_watch_of_changes_is_whole_again_when_a_prefix_gains_a_key(terminal, f
         assert (changed.changes_only, list(changed.answer)) == (True, ["W2"])
         pushed = next_with("W0", 3)
         assert (pushed.changes_only, list(pushed.answer), pushed.answer.more) == (False, ["W0", "W1"], True)
+
+
+@pytest.mark.parametrize("sharing", ["private", "attached"])
+def test_a_watched_answer_is_the_same_however_late_its_records_are_used(terminal, feed, tmp_path, sharing):
+    keys = [f"L{sharing}{number}" for number in range(40)]
+    sizes = {key: {"size": 0} for key in keys[1:]}
+    for key in sizes:
+        feed.redis().hset(key, "size", 0)
+    with kestrel.Terminal(feed.terminal_config, state_folder=tmp_path) as host:
+        guest = sharing == "attached" and kestrel.Terminal(
+            feed.terminal_config, state_folder=tmp_path, sharing=sharing
+        )
+        with (guest or host).watch(keys, ["size"]) as watch:
+            answers = []
+            for size in range(1, 7):
+                feed.redis().hset(keys[size], "size", size)
+                wait_until(lambda: watch.read()[keys[size]] == {"size": size}, "the change")
+                sizes[keys[size]] = {"size": size}
+                answers.append((watch.read(), {keys[0]: None, **sizes}))
+
+    for answer, expected in answers:
+        assert (len(answer), keys[0] in answer, "other" in answer) == (40, True, False)
+        assert (answer[keys[0]], answer[keys[6]], answer.get("other")) == (None, expected[keys[6]], None)
+    ways = [dict, copy.deepcopy, dataclasses.replace, lambda answer: pickle.loads(pickle.dumps(answer))]
+    for way, (answer, expected) in zip(ways, answers):
+        assert list(way(answer).items()) == list(expected.items())
+    changed, expected = answers[4]
+    changed[keys[9]]["size"] = -1
+    assert changed.records == {**expected, keys[9]: {"size": -1}} and isinstance(changed.records, dict)
+    assert answers[5][0] == answers[5][1]
 
 
 def test_mistakes_are_refused(terminal, tmp_path):
