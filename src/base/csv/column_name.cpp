@@ -123,20 +123,22 @@ bool is_scaled_unit(std::string_view unit) {
 }
 
 std::string folded_name(std::string_view name) {
-  std::string folded;
-  for (const char character : trimmed(name)) {
+  std::string folded(trimmed(name));
+  std::size_t size = 0;  // It never grows, so it is written over itself.
+  const auto ends_with = [&](char last) { return size > 0 && folded[size - 1] == last; };
+  for (const char character : std::string_view(folded)) {
     const auto byte = static_cast<unsigned char>(character);
-    const bool is_no_break_space = folded.ends_with('\xC2') && byte == 0xA0;
-    if (is_no_break_space) folded.pop_back();
+    const bool is_no_break_space = byte == 0xA0 && ends_with('\xC2');
+    if (is_no_break_space) --size;
     if (is_no_break_space || character == '_' ||
         (byte <= '-' && std::string_view(" -\t\r\n").find(character) != std::string::npos)) {
-      if (!folded.ends_with(' ')) folded += ' ';
+      if (!ends_with(' ')) folded[size++] = ' ';
       continue;
     }
-    const bool is_upper =
-        (byte >= 'A' && byte <= 'Z') || (folded.ends_with('\xC3') && byte >= 0x80 && byte <= 0x9E);
-    folded += static_cast<char>(is_upper ? byte + ('a' - 'A') : byte);
+    const bool is_upper = (byte >= 'A' && byte <= 'Z') || (byte >= 0x80 && byte <= 0x9E && ends_with('\xC3'));
+    folded[size++] = static_cast<char>(is_upper ? byte + ('a' - 'A') : byte);
   }
+  folded.resize(size);
   return folded;
 }
 

@@ -31,13 +31,29 @@ constexpr std::string_view kClockWords =
 
 bool is_word_byte(char byte) { return ((byte | ' ') >= 'a' && (byte | ' ') <= 'z') || (byte & 0x80) != 0; }
 
+void append_with_single_spaces(std::string& out, std::string_view text) {
+  const auto is_space = [](char byte) { return byte == ' ' || byte == '\t' || byte == '\r' || byte == '\n'; };
+  text = trimmed(text);
+  for (bool after_space = false; !text.empty();) {
+    const std::size_t word = std::ranges::find_if(text, is_space) - text.begin();
+    out += word > 0 ? text.substr(0, word) : after_space ? "" : " ";
+    after_space = word == 0;
+    text.remove_prefix(std::max<std::size_t>(word, 1));
+  }
+}
+
 std::string with_single_spaces(std::string_view text) {
   std::string single;
-  for (const char byte : trimmed(text)) {
-    const bool is_space = byte == ' ' || byte == '\t' || byte == '\r' || byte == '\n';
-    if (!is_space || !single.ends_with(' ')) single += is_space ? ' ' : byte;
-  }
+  append_with_single_spaces(single, text);
   return single;
+}
+
+std::string joined_cells(const auto& cells) {
+  std::string line;
+  for (const std::string_view cell : cells) {
+    if (is_filled(cell)) append_with_single_spaces(line.append(line.empty() ? "" : ", "), cell);
+  }
+  return line;
 }
 
 /// The lengths at which a date that starts this text may end, from the shortest.
@@ -124,17 +140,8 @@ std::string pattern_for_cell(std::string_view cell, std::optional<std::uint64_t>
 
 }  // namespace
 
-std::string line_text(std::span<const std::string_view> cells) {
-  std::string line;
-  for (const std::string_view cell : cells) {
-    if (is_filled(cell)) line.append(line.empty() ? "" : ", ").append(with_single_spaces(cell));
-  }
-  return line;
-}
-
-std::string line_text(std::span<const std::string> cells) {
-  return line_text(std::vector<std::string_view>(cells.begin(), cells.end()));
-}
+std::string line_text(std::span<const std::string_view> cells) { return joined_cells(cells); }
+std::string line_text(std::span<const std::string> cells) { return joined_cells(cells); }
 
 LinePattern::LinePattern(std::string_view text) : text_(with_single_spaces(text)), parts_(1) {
   for (std::string_view rest = text_; !rest.empty();) {

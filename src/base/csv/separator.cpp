@@ -1,6 +1,7 @@
 #include "base/csv/separator.h"
 
 #include <algorithm>
+#include <array>
 #include <cctype>
 #include <map>
 
@@ -19,6 +20,7 @@ Evenness evenness(std::string_view sample, char separator,
                   const std::function<bool(const TableRow&)>& counts = {}) {
   std::map<std::size_t, std::size_t> rows_by_width;
   Evenness best;
+  if (sample.find(separator) == std::string::npos) return best;
   RowReader reader(whole_text(std::string(sample)), separator);
   while (const TableRow* row = reader.next()) {
     const std::size_t width = row->cells.size();
@@ -71,9 +73,10 @@ bool is_rival(std::string_view sample, char other, char likeliest, Evenness best
 }  // namespace
 
 SeparatorChoice choose_separator(std::string_view sample) {
-  const char likeliest =
-      std::ranges::max(kCandidates, {}, [&](char separator) { return evenness(sample, separator); });
-  const Evenness best = evenness(sample, likeliest);
+  std::array<Evenness, kCandidates.size()> all;
+  std::ranges::transform(kCandidates, all.begin(), [&](char one) { return evenness(sample, one); });
+  const Evenness& best = *std::ranges::max_element(all);
+  const char likeliest = kCandidates[&best - all.data()];
   for (const char other : kCandidates) {
     if (best.first > 0 && other != likeliest && is_rival(sample, other, likeliest, best))
       return {likeliest, other};

@@ -54,19 +54,20 @@ Guess guess_cash(const UnruledRow& line, const std::string& text) {
   return {{Effect::kCash, currency, !is_sure}, is_sure ? "" : "is it cash, and in this currency?"};
 }
 
-std::optional<Guess> guess_holding(const UnruledRow& line, const std::string& text) {
+std::optional<Guess> guess_holding(const UnruledRow& line) {
+  const auto text = [&] { return csv::line_text(line.row.cells); };
   const std::string& symbol = line.use.identity.value().symbol;
   const bool is_priced = line.use.price && *line.use.price != 1 && *line.use.price != 100;
-  if (is_currency(symbol) && !line.use.is_borne_out) return guess_cash(line, text);
-  if (line.is_sum && !kCashWords.in(text) &&
+  if (is_currency(symbol) && !line.use.is_borne_out) return guess_cash(line, text());
+  if (line.is_sum && !kCashWords.in(text()) &&
       (!line.is_listed || kTotalWords.in(line.row.cells.front()) || kTotalWords.in(symbol)))
     return open_guess(Effect::kTotal, "it is the sum of the rows above");
-  if (shape_of(symbol) == kDate && !line.is_listed)
+  if (!line.is_listed && shape_of(symbol) == kDate)
     return open_guess(Effect::kSkip, "is it part of the row above?");
   if (line.is_listed && line.use.is_borne_out) return {};
-  if (kCashWords.in(line.is_listed || line.is_in_known_table ? symbol : text) &&
+  if (kCashWords.in(line.is_listed || line.is_in_known_table ? symbol : text()) &&
       (!is_priced || kCashWords.in(symbol)))
-    return guess_cash(line, text);
+    return guess_cash(line, text());
   if (kTotalWords.in(symbol))
     return open_guess(line.is_listed ? Effect::kCount : Effect::kTotal, "a holding or a total?");
   return {};
@@ -130,8 +131,8 @@ bool has_lost_figure(const Row& row, const Table& table) {
 bool heads_shorts(std::string_view title) { return kSellWords.in(title) && words_of(title).size() < 3; }
 
 std::optional<Guess> guess_line(const UnruledRow& line) {
+  if (line.use.identity) return guess_holding(line);
   const std::string text = csv::line_text(line.row.cells);
-  if (line.use.identity) return guess_holding(line, text);
   if (line.is_listed && !kTotalWords.in(line.row.cell(line.table.find(Role::kSymbol))) &&
       !kCashWords.in(text))
     return open_guess(Effect::kUnclear, "it has a symbol and no quantity");

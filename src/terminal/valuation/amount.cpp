@@ -1,5 +1,6 @@
 #include "terminal/valuation/amount.h"
 
+#include <array>
 #include <charconv>
 #include <cmath>
 
@@ -7,6 +8,15 @@ namespace kestrel::valuation {
 namespace {
 
 constexpr int kMaxExponent = 60;
+constexpr unsigned kDigitsInWord = 19;
+constexpr auto kPowersOfTen = [] {
+  std::array<std::uint64_t, kDigitsInWord + 1> powers{1};
+  for (std::size_t at = 1; at < powers.size(); ++at) powers[at] = 10 * powers[at - 1];
+  return powers;
+}();
+
+/// Nearly all amounts do, and the general arithmetic is many times slower.
+bool fits_word(const auto& digits) { return digits.backend().size() == 1; }
 
 std::optional<int> parse_exponent(std::string_view text) {
   if (text.starts_with('+') && !text.starts_with("+-")) text.remove_prefix(1);
@@ -22,17 +32,23 @@ std::optional<int> parse_exponent(std::string_view text) {
 std::optional<Amount> Amount::parse(std::string_view text, std::size_t most_digits) {
   const bool negative = text.starts_with('-');
   if (negative || text.starts_with('+')) text.remove_prefix(1);
-  const std::size_t mark = text.find_first_of("eE");
+  const std::size_t mark = std::min(text.find('e'), text.find('E'));
   const std::optional<int> exponent =
       mark == std::string_view::npos ? 0 : parse_exponent(text.substr(mark + 1));
   text = text.substr(0, mark);
   if (!exponent || text.empty() || text == "." || text.size() > most_digits) return {};
   const std::size_t point = text.find('.');
   Amount amount;
-  for (std::size_t index = 0; index < text.size(); ++index) {
-    if (index == point) continue;
-    if (text[index] < '0' || text[index] > '9') return {};
-    amount.digits_ = amount.digits_ * 10 + (text[index] - '0');
+  for (std::size_t index = 0; index < text.size();) {
+    std::uint64_t word = 0;
+    unsigned count = 0;
+    for (; index < text.size() && count < kDigitsInWord; ++index) {
+      if (index == point) continue;
+      if (text[index] < '0' || text[index] > '9') return {};
+      word = word * 10 + (text[index] - '0');
+      ++count;
+    }
+    amount.digits_ = amount.digits_.is_zero() ? Digits(word) : amount.digits_ * kPowersOfTen[count] + word;
   }
   const int scale =
       (point == std::string_view::npos ? 0 : static_cast<int>(text.size() - point - 1)) - *exponent;
@@ -50,7 +66,8 @@ std::optional<Amount> Amount::of(const Cell& cell) {
 
 Amount& Amount::operator+=(const Amount& other) {
   const unsigned scale = std::max(scale_, other.scale_);
-  digits_ = digits_at(scale) + other.digits_at(scale);
+  if (scale != scale_) digits_ = digits_at(scale);
+  digits_ += other.digits_at(scale);
   scale_ = scale;
   return *this;
 }
@@ -78,7 +95,12 @@ Amount Amount::operator-() const {
   return negated;
 }
 
-double Amount::approximate() const { return digits_.convert_to<double>() / std::pow(10.0, scale_); }
+double Amount::approximate() const {
+  const double size = fits_word(digits_) ? static_cast<double>(*digits_.backend().limbs()) * sign()
+                                         : digits_.convert_to<double>();
+  return size /
+         (scale_ <= kDigitsInWord ? static_cast<double>(kPowersOfTen[scale_]) : std::pow(10.0, scale_));
+}
 
 bool Amount::operator==(const Amount& other) const {
   const unsigned scale = std::max(scale_, other.scale_);
@@ -87,11 +109,13 @@ bool Amount::operator==(const Amount& other) const {
 
 std::string Amount::text(unsigned least_places) const {
   std::size_t places = std::max(scale_, least_places);
-  std::string text = abs(digits_at(static_cast<unsigned>(places))).str();
+  std::string text = fits_word(digits_) ? std::to_string(*digits_.backend().limbs()) : abs(digits_).str();
+  if (sign() != 0) text.append(places - scale_, '0');
   if (text.size() <= places) text.insert(0, places + 1 - text.size(), '0');
   for (; places > least_places && text.back() == '0'; --places) text.pop_back();
   if (places > 0) text.insert(text.size() - places, ".");
-  return digits_ < 0 ? "-" + text : text;
+  if (sign() < 0) text.insert(0, 1, '-');
+  return text;
 }
 
 std::string Amount::grouped(unsigned places) const {
@@ -108,7 +132,9 @@ std::string Amount::grouped(unsigned places) const {
   return text;
 }
 
-Amount::Digits Amount::power_of_ten(unsigned exponent) { return pow(Digits(10), exponent); }
+Amount::Digits Amount::power_of_ten(unsigned exponent) {
+  return exponent <= kDigitsInWord ? Digits(kPowersOfTen[exponent]) : pow(Digits(10), exponent);
+}
 
 Amount::Digits Amount::digits_at(unsigned scale) const {
   return scale == scale_ ? digits_ : digits_ * power_of_ten(scale - scale_);

@@ -13,18 +13,24 @@
 namespace kestrel::valuation {
 namespace {
 
-constexpr std::string_view kDigits = "0123456789";
 constexpr std::size_t kLongestUnit = 12;
 constexpr std::size_t kLongestDate = 64;
 
 bool is_capital(char letter) { return letter >= 'A' && letter <= 'Z'; }
 bool is_small(char letter) { return letter >= 'a' && letter <= 'z'; }
+bool is_digit(char letter) { return letter >= '0' && letter <= '9'; }
 bool is_dash(std::string_view cell) { return cell == "-" || cell == "–" || cell == "—" || cell == "−"; }
 
 bool take_out(std::string& text, std::string_view part) {
   const std::size_t at = text.find(part);
   if (at != std::string::npos) text.erase(at, part.size());
   return at != std::string::npos;
+}
+
+std::optional<Amount> amount_in(std::string_view figures, char decimal_mark) {
+  if (std::ranges::all_of(figures, is_digit)) return Amount::parse(figures);
+  const std::optional<std::string> plain = csv::plain_number(figures, decimal_mark);
+  return plain ? Amount::parse(*plain) : std::nullopt;
 }
 
 }  // namespace
@@ -49,7 +55,7 @@ double units_per_dollar(std::string_view code) {
       {"HUF", 350}, {"IDR", 16000}, {"ILS", 3.5},  {"INR", 90},   {"JPY", 150},  {"KRW", 1400}, {"MXN", 20},
       {"MYR", 4.4}, {"NOK", 10},    {"NZD", 1.65}, {"PHP", 60},   {"PLN", 4},    {"RUB", 90},   {"SAR", 3.75},
       {"SEK", 10},  {"SGD", 1.3},   {"THB", 35},   {"TRY", 45},   {"TWD", 30},   {"USD", 1},    {"ZAR", 18}};
-  const auto found = kUnits.find(code);
+  const auto found = code.size() == 3 ? kUnits.find(code) : kUnits.end();
   return found == kUnits.end() ? 0 : found->second;
 }
 
@@ -68,16 +74,16 @@ bool is_same_currency(std::string_view stated, std::string_view code) {
 }
 
 std::optional<Figure> figure_in(std::string_view cell, char decimal_mark) {
-  std::size_t first = cell.find_first_of(kDigits);
-  if (first == std::string::npos) return {};
+  std::size_t first = std::ranges::find_if(cell, is_digit) - cell.begin();
+  if (first == cell.size()) return {};
   if (first > 0 && cell[first - 1] == decimal_mark) --first;
-  const std::size_t end = cell.find_last_of(kDigits) + 1;
+  const std::size_t end = cell.rend() - std::find_if(cell.rbegin(), cell.rend(), is_digit);
+  if (first > kLongestUnit || cell.size() - end > kLongestUnit) return {};
+  std::optional<Amount> size = amount_in(cell.substr(first, end - first), decimal_mark);
+  if (!size) return {};
+  if (end - first == cell.size()) return Figure{std::move(*size)};
   std::string before(cell.substr(0, first));
   std::string after(cell.substr(end));
-  if (before.size() > kLongestUnit || after.size() > kLongestUnit) return {};
-  const std::optional<std::string> plain = csv::plain_number(cell.substr(first, end - first), decimal_mark);
-  const std::optional<Amount> size = plain ? Amount::parse(*plain) : std::nullopt;
-  if (!size) return {};
   const bool is_negative =
       take_out(before, "-") || take_out(before, "−") || take_out(before, "–") ||
       (after.find(')') != std::string::npos && take_out(before, "(") && take_out(after, ")")) ||
@@ -114,14 +120,18 @@ bool is_blank(std::string_view cell) {
 
 std::string folded(std::string_view cell) {
   if (is_dash(cell)) return "-";
-  // A dash at the start may be a minus.
-  return (cell.starts_with('-') ? "-" : "") + std::string(csv::trimmed(csv::folded_name(cell)));
+  std::string text = csv::folded_name(cell);
+  if (const std::string_view trimmed = csv::trimmed(text); trimmed.size() != text.size())
+    text = std::string(trimmed);
+  if (cell.starts_with('-')) text.insert(0, 1, '-');  // It may be a minus.
+  return text;
 }
 
 std::vector<std::string> words_of(std::string_view text) {
+  if (text.empty()) return {};
   std::vector<std::string> words(1);
   for (const char byte : folded(text)) {
-    if (is_small(byte) || (byte >= '0' && byte <= '9') || (byte & 0x80) != 0) {
+    if (is_small(byte) || is_digit(byte) || (byte & 0x80) != 0) {
       words.back() += byte;
     } else if (!words.back().empty()) {
       words.emplace_back();
@@ -138,13 +148,14 @@ std::string shape_of(std::string_view cell) {
     return std::string(number->sign() == 0 ? kZero : number->positive() ? kNumber : kNegative);
   static const csv::LinePattern kDatePattern(kDate);
   const bool may_be_date =
-      cell.size() > 4 && cell.size() <= kLongestDate && cell.find_first_of(kDigits) != std::string::npos;
+      cell.size() > 4 && cell.size() <= kLongestDate && std::ranges::any_of(cell, is_digit);
   return may_be_date && kDatePattern.matches(cell) ? std::string(kDate) : folded(cell);
 }
 
 std::string wording_of(const Row& row, std::optional<std::size_t> symbol) {
   if (!row.wording.empty() && row.worded_with == symbol) return row.wording;
   std::vector<std::string> parts;
+  parts.reserve(row.cells.size() + 1);
   std::string_view figures;
   for (std::size_t column = 0; column < row.cells.size(); ++column) {
     const std::string& cell = row.cells[column];

@@ -65,19 +65,21 @@ bool needs_own_choice(const Column& column, std::string_view cell, const std::st
 }  // namespace
 
 std::vector<Place> places_in(const Sheet& sheet, const Layout& layout) {
-  const auto index_of = [&](const auto& is_wanted) -> std::optional<std::size_t> {
-    const auto found = std::ranges::find_if(layout.tables, is_wanted);
-    if (found == layout.tables.end()) return {};
-    return found - layout.tables.begin();
-  };
-  std::vector<Place> places;
-  std::optional<std::size_t> table = index_of([](const Table& one) { return !one.has_header(); });
-  for (const Row& row : sheet.rows) {
-    const std::optional<std::size_t> headed =
-        index_of([&](const Table& one) { return one.is_headed_by(row); });
-    if (headed) table = headed;
-    places.push_back({table, headed.has_value()});
+  const auto bare = std::ranges::find_if_not(layout.tables, &Table::has_header);
+  std::optional<std::size_t> table;
+  if (bare != layout.tables.end()) table = bare - layout.tables.begin();
+  std::vector<Place> places(sheet.rows.size());
+  // Each saved layout is tried on every row, and most are ruled out by their width.
+  for (std::size_t number = layout.tables.size(); number-- > 0;) {
+    const Table& one = layout.tables[number];
+    std::size_t width = one.columns.size();
+    while (width > 0 && one.columns[width - 1].header.empty()) --width;
+    for (std::size_t index = 0; index < places.size(); ++index) {
+      const Row& row = sheet.rows[index];
+      if (row.cells.size() >= width && one.is_headed_by(row)) places[index] = {number, true};
+    }
   }
+  for (Place& place : places) place.table = table = place.is_header ? place.table : table;
   return places;
 }
 
@@ -99,8 +101,8 @@ DecimalMark decimal_mark_in(const Sheet& sheet, const Layout& layout, const std:
       const std::string_view cell = sheet.rows[index].cell(column);
       const bool has_figures =
           columns[column].counts() || (role >= Role::kPrice && role <= Role::kConvertedValue);
+      if (std::ranges::none_of(cell, [](char byte) { return byte == '.' || byte == ','; })) continue;
       const bool is_amount = may_be_amount(sheet.rows[index], table, column);
-      if (cell.find_first_of(".,") == std::string::npos) continue;
       // Once one unread cell has shown a point, the others can tell only against it.
       if (may_have_point && !has_figures && !is_amount && cell.find(',') == std::string::npos &&
           std::ranges::count(cell, '.') < 2)
@@ -159,6 +161,7 @@ std::optional<Amount> quantity_in(const Row& row, const Table& table, char decim
 }
 
 std::string stated_currency(const Row& row, const Table& table, char decimal_mark) {
+  if (!table.find(Role::kCurrency) && !table.find(Role::kPrice) && !table.find(Role::kValue)) return {};
   std::string stated = currency_code(row.cell(table.find(Role::kCurrency)));
   if (is_blank(stated) || csv::is_placeholder(stated)) stated.clear();
   for (const Role role : {Role::kPrice, Role::kValue}) {
