@@ -67,6 +67,7 @@ EditQuery ItemRoll<Copy>::make_query(Version target) {
     filter_.add(copy.id);
     query.after[copy.group] = std::min(query.after[copy.group], copy.version);
   }
+  query.listed = ids_;
   query.wants = [this](RecordId id, Version version, GroupSet groups) {
     return std::ranges::any_of(copies_of(id), [&](const Copy& copy) {
       return copy.version < version && (groups & only(copy.group)) != 0;

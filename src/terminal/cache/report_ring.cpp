@@ -60,6 +60,7 @@ void ReportRing::pop() {
     cut_.pop_front();
   }
   while (!range_changes_.empty() && range_changes_.front().first <= start()) range_changes_.pop_front();
+  index_.forget_through(start());
 }
 
 void ReportRing::cut(Version version, const report_codec::PieceChunkTest& needs) {
@@ -87,6 +88,7 @@ void ReportRing::skip_to(Version version) {
   cut_bytes_ = 0;
   entries_.clear();
   range_changes_.clear();
+  index_.forget_through(UINT64_MAX);
   tail_ = resumed_ = version;
 }
 
@@ -164,6 +166,21 @@ void ReportRing::each_edit(const EditQuery& query,
   search.finish(visit);
 }
 
+ReportIndex::Versions ReportRing::versions_naming(Version first, std::span<const RecordId> ids) const {
+  if (ids.empty() || first <= start() || first + ReportIndex::kVersionsInRun - 1 > head())
+    return ReportIndex::kEveryVersion;
+  return index_.search(first, ids, [this](Version version, std::vector<RecordId>& named) {
+    static const IdFilter kAll = IdFilter::of_all();
+    const auto note = [&](RecordId id, GroupSet) {
+      named.push_back(id);
+      return false;
+    };
+    Bytes scratch;
+    std::vector<Edit> none;
+    seek_edits(*schema_, {section_, body(at(version), scratch)}, ~GroupSet{0}, kAll, note, none);
+  });
+}
+
 EditSearch::EditSearch(const ReportRing& ring, const EditQuery& query)
     : ring_(ring), query_(query), done_(std::max(ring.start(), std::ranges::min(query.after))) {
   take_batch();
@@ -179,11 +196,17 @@ GroupSet EditSearch::wanted_groups(Version version) const {
 void EditSearch::take_batch() {
   const Version through = std::min(query_.through, ring_.head());
   batch_.clear();
-  for (std::size_t bytes = 0; done_ < through && bytes < kReportBytesAtOnce; ++done_) {
-    const ReportRing::Entry& entry = ring_.at(done_ + 1);
-    if ((entry.groups & wanted_groups(done_ + 1)) == 0) continue;
-    batch_.push_back(&entry);
-    bytes += entry.record.size;
+  for (std::size_t bytes = 0; done_ < through && bytes < kReportBytesAtOnce;) {
+    const Version first = (done_ + 1) / ReportIndex::kVersionsInRun * ReportIndex::kVersionsInRun;
+    const unsigned naming = ring_.versions_naming(first, query_.listed);
+    const Version last = std::min(through, first + ReportIndex::kVersionsInRun - 1);
+    for (; done_ < last && bytes < kReportBytesAtOnce; ++done_) {
+      if ((naming >> (done_ + 1 - first) & 1U) == 0) continue;
+      const ReportRing::Entry& entry = ring_.at(done_ + 1);
+      if ((entry.groups & wanted_groups(done_ + 1)) == 0) continue;
+      batch_.push_back(&entry);
+      bytes += entry.record.size;
+    }
   }
   found_.assign((batch_.size() + kReportsInTask - 1) / kReportsInTask, {});
 }
@@ -260,7 +283,7 @@ std::size_t ReportRing::bytes_between(Version after, Version through) const {
 
 std::size_t ReportRing::memory_bytes() const {
   return stream_.memory_bytes() + cut_bytes_ + (cut_.size() + entries_.size()) * sizeof(Entry) +
-         range_changes_.size() * (sizeof(RangeChange) + 32);
+         range_changes_.size() * (sizeof(RangeChange) + 32) + index_.memory_bytes();
 }
 
 }  // namespace kestrel::core

@@ -5,6 +5,7 @@
 
 #include "format/repair/report_stream.h"
 #include "format/report_codec/section_codec.h"
+#include "terminal/cache/report_index.h"
 
 namespace kestrel::core {
 
@@ -17,6 +18,7 @@ struct EditQuery {
   const IdFilter* ids = nullptr;  ///< It has every record that may be wanted.
   /// Whether one of those is wanted from a version that changes these groups. Many threads call it at once.
   std::function<bool(RecordId, Version, GroupSet)> wants;
+  std::span<const RecordId> listed;  ///< The same records in order, if they can be listed. That is quicker.
 };
 
 class RingExcerpt;
@@ -66,6 +68,8 @@ class ReportRing {
   void cut(Version version, const report_codec::PieceChunkTest& needs);
   /// Lets all go, and goes on after a hole.
   void skip_to(Version version);
+  /// Its index may take so many bytes.
+  void allow_index(std::size_t bytes) { index_.allow(bytes); }
   /// Frees the bytes that no entry needs. Those that repair needs stay unless `all`.
   void release_bytes(bool all);
 
@@ -106,6 +110,8 @@ class ReportRing {
   [[nodiscard]] ByteView body(const Entry& entry, Bytes& scratch) const {
     return entry.remains ? *entry.remains : stream_.body(entry.record, scratch);
   }
+  /// Those of the run from `first` on that may name any of these records. Throws FormatError.
+  [[nodiscard]] ReportIndex::Versions versions_naming(Version first, std::span<const RecordId> ids) const;
 
   Section section_;
   repair::ReportStream& stream_;
@@ -118,6 +124,7 @@ class ReportRing {
   std::size_t cut_bytes_ = 0;
   std::uint64_t received_bytes_ = 0;
   std::deque<std::pair<Version, RangeChange>> range_changes_;
+  mutable ReportIndex index_;  ///< Searches add to it, so only one may be begun at a time.
 };
 
 /// ReportRing::each_edit in two stages, so that other work can share the threads of the first. Its calls

@@ -162,9 +162,10 @@ struct Desk {
     Market market(!rules().name.empty());
     std::shared_ptr<const Portfolio> portfolio;
     std::vector<std::string> keys;
+    UncheckedReading first;
     do {
       learn_quotes(market, rules(), answer_for(keys));
-      portfolio = std::make_shared<Portfolio>(settle(file, proposer::propose, market));
+      portfolio = std::make_shared<Portfolio>(settle(file, proposer::propose, market, &first));
       keys.assign(market.wanted().begin(), market.wanted().end());
       keys.insert(keys.end(), market.wished().begin(), market.wished().end());
     } while (!keys.empty());

@@ -33,6 +33,7 @@ class Market {
   const Quote& wish(const std::string& key);
   /// Notes nothing.
   [[nodiscard]] bool knows(const std::string& key) const { return quotes_.contains(key); }
+  [[nodiscard]] bool knows_none() const { return quotes_.empty(); }
   [[nodiscard]] bool lists(const std::string& key) const { return knows(key) && quotes_.at(key).listed; }
   [[nodiscard]] bool may_list(const std::string& key) const {
     return lists(key) || (knows(key) && quotes_.at(key).is_unreadable);

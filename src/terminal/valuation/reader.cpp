@@ -584,6 +584,18 @@ class Reader {
   std::set<const Table*> unlike_holdings_;  ///< Skipped tables with a row that no other could take.
 };
 
+void finish_reading(const Sheet& sheet, const Layout& layout, Market& market, Reading& reading) {
+  check_reading(sheet, layout, market, reading);
+  tell_of_outgrown_choices(layout, sheet, reading);
+  // A symbol that the feed lacks has no value, which says as much.
+  std::erase_if(reading.news, [&](const News& news) {
+    if (news.kind != News::Kind::kChangedRow || !reading.rows[news.row].holding) return false;
+    const Holding& holding = reading.holdings[*reading.rows[news.row].holding];
+    return holding.kind == Holding::Kind::kInstrument && market.knows(holding.key) &&
+           !market.lists(holding.key);
+  });
+}
+
 }  // namespace
 
 const Rule* rule_of(const Layout& layout, const RowReading& use) {
@@ -600,23 +612,27 @@ bool is_line_of_cash(const Layout& layout, const RowReading& use) {
 Reading read_by_layout(const Sheet& sheet, const Layout& layout, const Aliases& aliases, Market& market,
                        const std::string& portfolio) {
   Reading reading = Reader(sheet, layout, aliases, portfolio).read();
-  check_reading(sheet, layout, market, reading);
-  tell_of_outgrown_choices(layout, sheet, reading);
-  // A symbol that the feed lacks has no value, which says as much.
-  std::erase_if(reading.news, [&](const News& news) {
-    if (news.kind != News::Kind::kChangedRow || !reading.rows[news.row].holding) return false;
-    const Holding& holding = reading.holdings[*reading.rows[news.row].holding];
-    return holding.kind == Holding::Kind::kInstrument && market.knows(holding.key) &&
-           !market.lists(holding.key);
-  });
+  finish_reading(sheet, layout, market, reading);
   return reading;
 }
 
 std::shared_ptr<const Reading> FileReader::read(const Layout& layout) {
   reading_.reset();
-  reading_ = std::make_shared<Reading>(read_by_layout(sheet_, layout, aliases_, market_, portfolio_));
+  UncheckedReading first = first_ != nullptr ? std::exchange(*first_, {}) : UncheckedReading();
+  if (first.layout != layout) first.reading.reset();
+  const std::shared_ptr<Reading> reading =
+      first.reading ? first.reading
+                    : std::make_shared<Reading>(Reader(sheet_, layout, aliases_, portfolio_).read());
+  for (const Holding& holding : reading->holdings) {
+    if (market_.knows_none() && holding.kind == Holding::Kind::kInstrument) market_.need(holding.key);
+  }
+  if (first_ != nullptr && market_.knows_none() && !market_.wanted().empty()) {
+    *first_ = {layout, reading};
+  } else {
+    finish_reading(sheet_, layout, market_, *reading);
+  }
   layout_ = layout;
-  return reading_;
+  return reading_ = reading;
 }
 
 std::shared_ptr<const Reading> FileReader::read_rows(const Layout& layout) {

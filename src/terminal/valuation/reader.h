@@ -98,11 +98,19 @@ struct Reading {
 Reading read_by_layout(const Sheet& sheet, const Layout& layout, const Aliases& aliases, Market& market,
                        const std::string& portfolio = "");
 
+/// A file is first read to learn its keys. The checks need their quotes, and go on from that reading.
+struct UncheckedReading {
+  Layout layout;
+  std::shared_ptr<Reading> reading;
+};
+
 /// Reads one file by one layout after another. A large file is slow to read, so it keeps the last reading.
 class FileReader {
  public:
-  FileReader(const Sheet& sheet, const Aliases& aliases, Market& market, std::string portfolio)
-      : sheet_(sheet), aliases_(aliases), market_(market), portfolio_(std::move(portfolio)) {}
+  /// `first` is empty, or from an earlier reader of the same sheet, aliases and portfolio.
+  FileReader(const Sheet& sheet, const Aliases& aliases, Market& market, std::string portfolio,
+             UncheckedReading* first = nullptr)
+      : sheet_(sheet), aliases_(aliases), market_(market), portfolio_(std::move(portfolio)), first_(first) {}
 
   std::shared_ptr<const Reading> read(const Layout& layout);
   /// The last reading, if the layout reads every row as that one's did. Its news may then be out of date.
@@ -118,6 +126,7 @@ class FileReader {
   const Aliases& aliases_;
   Market& market_;
   std::string portfolio_;
+  UncheckedReading* first_;
   Layout layout_;
   std::shared_ptr<const Reading> reading_;
 };

@@ -247,9 +247,9 @@ std::string code_of(const Proposal& proposal, const Start& start, const Choices&
 
 }  // namespace
 
-Portfolio settle(const HoldingsFile& file, const Proposer& propose, Market& market) {
+Portfolio settle(const HoldingsFile& file, const Proposer& propose, Market& market, UncheckedReading* first) {
   market.forget_questions();
-  FileReader reader(file.sheet, file.aliases, market, file.portfolio_id());
+  FileReader reader(file.sheet, file.aliases, market, file.portfolio_id(), first);
   Start start = start_for(file, reader);
   if (!market.wanted().empty() && !start.layout.tables.empty())
     return portfolio_of(file.sheet, *start.reading);

@@ -46,8 +46,10 @@ struct HoldingsFile {
   [[nodiscard]] std::string portfolio_id() const { return valuation::portfolio_id(portfolio, sheet); }
 };
 
-/// While the market has keys that are wanted, the result is good only for the keys that it holds.
-Portfolio settle(const HoldingsFile& file, const Proposer& propose, Market& market);
+/// While the market has keys that are wanted, the result is good only for the keys that it holds. `first`
+/// spares the second call for one file some of the first one's work.
+Portfolio settle(const HoldingsFile& file, const Proposer& propose, Market& market,
+                 UncheckedReading* first = nullptr);
 
 /// For each row that can have an alias, the id of that question. It names the line unless the symbol has no
 /// other.
