@@ -41,7 +41,8 @@ class ReportIndex {
     }
 
     unsigned searches = 0;
-    std::vector<std::uint32_t> starts;  ///< Of each bucket's entries, and their end. None until it is indexed.
+    std::vector<std::uint32_t>
+        starts;  ///< Of each bucket's entries, and their end. None until it is indexed.
     /// By bucket. Each is a record's place in its bucket, and then a version's place in the run.
     std::vector<std::uint16_t> entries;
   };

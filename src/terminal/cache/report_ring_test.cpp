@@ -119,6 +119,52 @@ TEST_F(Rings, BringItemsThroughMoreReportsThanAreSearchedAtOnce) {
   expect_to_roll(rings[kOtherSection].tail(), store.version());
 }
 
+TEST_F(Rings, BringEachItemForwardThroughTheirIndexAsWithoutIt) {
+  const auto expect_each_to_roll = [&](Version from, Version to) {
+    for (const GroupIndex group : {kFirstGroup, kNames}) {
+      const std::vector<ItemCopy> expected = items_at(to, group);
+      for (ItemCopy& copy : items_at(from, group)) {
+        roll_forward(layout, rings[section_of(group)], {&copy, 1}, to);
+        ASSERT_EQ(copy.values, expected[copy.id].values) << copy.id << " from " << from << " to " << to;
+      }
+    }
+  };
+  for (ReportRing& ring : rings) ring.allow_index(1'000'000);
+  for (int round = 0; round < 3; ++round) {
+    run(37);
+    const std::size_t plain = rings[kFirstSection].memory_bytes();
+    expect_each_to_roll(store.version() - 20, store.version());
+    expect_each_to_roll(rings[kFirstSection].tail(), store.version() - 3);
+    EXPECT_GT(rings[kFirstSection].memory_bytes(), plain);
+    for (ReportRing& ring : rings) {
+      while (ring.entries().size() > 30) ring.pop();
+    }
+  }
+}
+
+TEST(ReportIndex, IsMadeOnlyForRunsThatAreSearchedAgainAndOnlyWithinItsMemory) {
+  constexpr Version kRun = ReportIndex::kVersionsInRun;
+  const auto list = [](Version version, std::vector<RecordId>& ids) {
+    ids.insert(ids.end(), {7, static_cast<RecordId>(1000 * version)});
+  };
+  ReportIndex index;
+  const auto settled = [&](Version first, std::vector<RecordId> ids) {
+    for (int search = 0; search < 10; ++search) index.search(first, ids, list);
+    return index.search(first, ids, list);
+  };
+  EXPECT_EQ(settled(kRun, {8}), ReportIndex::kEveryVersion);
+  index.allow(300);
+  EXPECT_EQ(index.search(2 * kRun, std::array{RecordId{8}}, list), ReportIndex::kEveryVersion);
+  EXPECT_EQ(index.memory_bytes(), 0U);
+  EXPECT_EQ(settled(2 * kRun, {8, 33'000, 47'000, 47'000 + 4096, 1'000'000}), 0b1000'0000'0000'0010);
+  EXPECT_EQ(settled(kRun, {7}), ReportIndex::kEveryVersion);
+  EXPECT_EQ(settled(kRun, {8, 33'000}), 0);
+  EXPECT_EQ(settled(3 * kRun, {8}), ReportIndex::kEveryVersion) << "it has no room";
+  EXPECT_LE(index.memory_bytes(), 300U);
+  index.forget_through(3 * kRun - 1);
+  EXPECT_EQ(index.memory_bytes(), 0U);
+}
+
 TEST_F(Rings, FreeWhatHasLeftThemAndKeepTheRestReadable) {
   run(1500);
   const std::size_t full = streams[kOtherSection].memory_bytes();

@@ -35,21 +35,28 @@ ordered_json question_json(const valuation::Question& question) {
 ordered_json review_json(const valuation::Review& review) {
   ordered_json rows = ordered_json::array();
   for (const auto& [row, table, use, alias_id] : review.rows) {
-    rows.push_back({{"id", "line " + std::to_string(row.line)},
-                    {"line", row.line},
-                    {"cells", row.cells},
-                    {"table", number_or_null(table)},
-                    {"is", use},
-                    {"alias_id", text_or_null(alias_id)}});
+    // A list of pairs would be copied several times on its way into an object.
+    ordered_json::object_t members;
+    members.reserve(6);
+    members.emplace("id", "line " + std::to_string(row.line));
+    members.emplace("line", row.line);
+    members.emplace("cells", row.cells);
+    members.emplace("table", number_or_null(table));
+    members.emplace("is", use);
+    members.emplace("alias_id", text_or_null(alias_id));
+    rows.emplace_back(std::move(members));
   }
   ordered_json questions = ordered_json::array();
   std::ranges::transform(review.questions, std::back_inserter(questions), question_json);
-  return {{"waiting", review.waiting},
-          {"rows", std::move(rows)},
-          {"rows_left_out", review.rows_left_out},
-          {"line_choices", review.line_choices},
-          {"questions", std::move(questions)},
-          {"unused", review.unused}};
+  ordered_json::object_t members;
+  members.reserve(6);
+  members.emplace("waiting", review.waiting);
+  members.emplace("rows", std::move(rows));
+  members.emplace("rows_left_out", review.rows_left_out);
+  members.emplace("line_choices", review.line_choices);
+  members.emplace("questions", std::move(questions));
+  members.emplace("unused", review.unused);
+  return members;
 }
 
 }  // namespace

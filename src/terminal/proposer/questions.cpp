@@ -26,7 +26,7 @@ constexpr std::size_t kLongestQuestion = 200;
 
 class Describer {
  public:
-  explicit Describer(Draft& draft) : draft_(draft), alias_ids_(alias_ids_of(draft.sheet, *draft.reading)) {
+  explicit Describer(Draft& draft) : draft_(draft) {
     std::set<std::string> currencies;
     for (const RowReading& use : draft.reading->rows) {
       if (!use.holding) continue;
@@ -293,6 +293,7 @@ class Describer {
     const bool is_doubted = !holding.doubt.empty() ||
                             (use.effect == Effect::kCount && draft_.reasons.contains(draft_.line_id(index)));
     if ((!is_aliased && !is_unknown && !is_doubted) || ++aliases_ > kMostOpenOfAKind) return;
+    if (alias_ids_.empty()) alias_ids_ = alias_ids_of(draft_.sheet, *draft_.reading);
     Question question{.id = alias_ids_[index],
                       .kind = Question::Kind::kAlias,
                       .table = use.place.table,

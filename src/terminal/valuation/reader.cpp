@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <memory_resource>
 #include <unordered_set>
 #include <utility>
 
@@ -133,6 +134,13 @@ class Reader {
     return figure_in(cell(role), reading_.decimal_mark);
   }
 
+  [[nodiscard]] std::pmr::string joined(std::string_view first, std::string_view second) {
+    std::pmr::string both(&memory_);
+    both.reserve(first.size() + 1 + second.size());
+    both.append(first).append(1, '\n').append(second);
+    return both;
+  }
+
   void enter_table() {
     const std::optional<std::size_t> table = reading_.rows[index_].place.table;
     table_ = table ? &layout_.tables[*table] : &kNoTable;
@@ -186,14 +194,15 @@ class Reader {
     key = {std::string(is_holding ? cell(Role::kSymbol) : ""), use.line_key,
            is_holding ? use.quantity->text() : folded(csv::line_text(row().cells))};
     key.portfolio = reading_.portfolio;
-    key.earlier = likes_[use.line_key + "\n" + key.quantity]++;
+    key.earlier = likes_[joined(use.line_key, key.quantity)]++;
     // Lines of one wording on several days, such as an opening and a closing balance, have a choice each.
     if (is_of_another_day(use)) use.line_key.insert(0, kAnotherDay);
     if (!is_holding) key.wording = use.line_key;
   }
 
   void count_rows_alike() {
-    std::unordered_map<std::string_view, std::unordered_map<std::string_view, std::int64_t>> rows;
+    using Counts = std::pmr::unordered_map<std::string_view, std::int64_t>;
+    std::pmr::unordered_map<std::string_view, Counts> rows(&memory_);
     const auto count_of = [&](const RowReading& use) -> auto& {
       return rows[use.own_key().title][use.own_key().wording];
     };
@@ -505,7 +514,7 @@ class Reader {
       if (!line.starts_with(kAnotherDay)) met_lines_.erase(line);
     }
     // Aliases by name tell two securities under one symbol apart.
-    if (!held_.insert(holding.symbol + "\n" + holding.key).second && !layout_.repeats)
+    if (!held_.insert(joined(holding.symbol, holding.key)).second && !layout_.repeats)
       tell(News::Kind::kRepeat, in_quotes(holding.symbol) + " has several rows");
   }
 
@@ -571,9 +580,10 @@ class Reader {
   const Table* table_ = &kNoTable;
   Effect section_ = Effect::kCount;
   bool section_has_rows_ = false;
-  std::unordered_map<std::string, std::int64_t> likes_;
+  std::pmr::monotonic_buffer_resource memory_;  ///< For the containers that have an entry for each row.
+  std::pmr::unordered_map<std::pmr::string, std::int64_t> likes_{&memory_};
   std::unordered_map<std::string, const Row*> first_days_;
-  std::unordered_set<std::string> held_;
+  std::pmr::unordered_set<std::pmr::string> held_{&memory_};
   std::map<const Column*, std::string_view> dates_;
   std::map<News::Kind, std::size_t> told_;
   std::set<std::string> met_lines_;

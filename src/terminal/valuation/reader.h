@@ -50,6 +50,7 @@ struct RowReading {
 /// The choice that was made on this very row, or the end of `choices`.
 template <class Choice>
 auto own_choice_in(const std::map<RowIdentity, Choice>& choices, const RowReading& use) {
+  if (choices.empty()) return choices.end();
   const auto first = choices.lower_bound({use.own_key().symbol});
   if (first == choices.end() || first->first.symbol != use.own_key().symbol) return choices.end();
   const auto exact = choices.find(use.own_key());

@@ -173,6 +173,7 @@ Review review_of(const HoldingsFile& file, const Reading& reading, Proposal prop
                 .waiting = market.awaits_names(),
                 .layout = std::move(proposal.layout)};
   review.layout_text = to_toml(review.layout);
+  review.rows.reserve(std::min(sheet.rows.size(), kMostReviewRows));
   const std::vector<std::string> alias_ids = alias_ids_of(sheet, reading);
   const auto odd = [&](const RowReading& use) { return is_odd(use, reading, market); };
   std::size_t odd_left =
@@ -191,7 +192,8 @@ Review review_of(const HoldingsFile& file, const Reading& reading, Proposal prop
 
 Portfolio portfolio_of(const Sheet& sheet, const Reading& reading) {
   Portfolio portfolio{.id = reading.portfolio, .holdings = reading.holdings};
-  std::ranges::stable_sort(portfolio.holdings, {}, &Holding::line);
+  if (!std::ranges::is_sorted(portfolio.holdings, {}, &Holding::line))
+    std::ranges::stable_sort(portfolio.holdings, {}, &Holding::line);
   for (std::size_t index = 0; index < sheet.rows.size(); ++index) {
     const RowReading& use = reading.rows[index];
     if (use.place.table && !use.place.is_header && !use.holding)
@@ -304,7 +306,7 @@ std::vector<std::string> alias_ids_of(const Sheet& sheet, const Reading& reading
   for (std::size_t index = 0; index < ids.size(); ++index) {
     const RowReading& use = reading.rows[index];
     if (use.identity && rows[use.identity->symbol] == 1) {
-      ids[index] = fmt::format("{}{}", kAliasOf, use.identity->symbol);
+      ids[index] = std::string(kAliasOf).append(use.identity->symbol);
     } else if (use.place.table && !use.place.is_header && !use.is_title) {
       ids[index] = fmt::format("{}line {}", kAliasOf, sheet.rows[index].line);
     }

@@ -19,6 +19,7 @@ Row copy_of(const csv::TableRow& row) {
   if (end - row.cells.begin() > std::ptrdiff_t{kMaxColumns})
     throw InputError(fmt::format("line {}: it has more than {} columns", row.line, kMaxColumns));
   Row copy{.line = row.line, .width = row.cells.size()};
+  copy.cells.reserve(end - row.cells.begin());
   for (auto cell = row.cells.begin(); cell != end; ++cell) {
     if (!is_utf8(*cell)) {
       throw InputError(

@@ -36,5 +36,27 @@ TEST(LiveValuation, IsMadeAgainIfItsPricesLapsedWhileTheFileWasRead) {
   EXPECT_EQ(valuation.stamp.lineage, feed.lineage);
 }
 
+TEST(LiveValuation, IsRightWhetherItsRecordsAreAwaitedReadOnceOrKeptInHand) {
+  client_testing::TestFeed feed;
+  Terminal terminal(feed.file(), feed.options());
+  const auto keep_layout = [](FileReader&, const Layout& base, const Choices&) {
+    return Proposal{.layout = base};
+  };
+  for (const std::size_t key : {100, 100, 200}) {
+    const std::string file = "symbol,quantity\n" + numbered_key(key) + ",3\n";
+    Valuer valuer(terminal, {.sheet = read_holdings(csv::whole_text(file), "")}, keep_layout,
+                  {.prices = {"bid"}});
+    for (int call = 0; call < 3; ++call) {
+      const Valuation valuation = valuer.value(client_testing::kPatience);
+      const std::uint8_t scale = store_testing::loaded_store(1).schema().fields[store_testing::kBid].scale;
+      ASSERT_FALSE(valuation.partial());
+      EXPECT_EQ(valuation.totals.at(0).value,
+                Amount(Decimal{3 * static_cast<std::int64_t>(valuation.stamp.version), scale}));
+      client_testing::wait_for_version(terminal, valuation.stamp.version + 1);
+    }
+    EXPECT_TRUE(valuer.next(client_testing::kPatience).value().valuation);
+  }
+}
+
 }  // namespace
 }  // namespace kestrel::valuation
