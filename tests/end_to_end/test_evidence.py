@@ -367,6 +367,24 @@ def test_a_filter_before_a_relay_that_drops_the_keys_stops_publishing(make_feed)
         wait_until(lambda: write(feed), "publishing to resume")
 
 
+@pytest.mark.parametrize("way", ["to one of two", "to a further relay"])
+def test_a_new_sender_acknowledges_nothing_until_every_relay_has_had_keys(make_feed, way):
+    feed = make_feed(*CHANNELS, "--encrypted", start=False)
+    destinations, onward = way_through_relays(way)
+    set_air(feed, f"destinations = {destinations}")
+    with relay(NEAR, *onward), relay(FAR, "--to", SITE_GROUP, "--interface", "lo"):
+        feed.start()
+        wait_until(lambda: write(feed), "an acknowledgement")
+        feed.kill()
+        with dropping(f"udp dport 9102 {FLOW_BYTE} 8"):
+            feed.servers[0].start()
+            enough = time.monotonic() + 8
+            while time.monotonic() < enough:
+                assert write(feed) is None
+                time.sleep(0.05)
+        wait_until(lambda: write(feed), "publishing to resume")
+
+
 @pytest.mark.parametrize("way", ["to the only relay", "to one of two", "to a further relay"])
 def test_a_filter_before_a_relay_that_drops_rows_and_sums_gets_no_write_acknowledged(make_feed, way):
     feed = make_feed(start=False)

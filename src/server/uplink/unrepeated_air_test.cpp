@@ -173,7 +173,7 @@ class FilteredRelay : public testing::Test {
       for (const ChannelIndex carrier : carriers) send(carrier, 200, wire::kVitalKeys);
       for (int row = 0; row < rows; ++row) send(0, 1500, wire::kVitalRows);
       for (int sum = 0; sum < sums; ++sum) send(0, sum_size, wire::kVitalSums);
-      send(0, 200, wire::kVitalSeals);
+      send(0, seal_size, wire::kVitalSeals);
       for (const Bytes& datagram :
            air.answered(wire::read_relay_answer(wire::write_relay_answer(answer)).value()))
         ++shown[datagram.front()];
@@ -188,6 +188,7 @@ class FilteredRelay : public testing::Test {
   std::vector<ChannelIndex> carriers{kKeysChannel};
   std::optional<std::uint16_t> key;
   std::size_t sum_size = 1500;
+  std::size_t seal_size = 200;
   std::uint32_t name = 0;
   Instant now{std::chrono::hours(1)};
   wire::ByChannelAndKeys<int> shown{};
@@ -204,7 +205,7 @@ TEST_F(FilteredRelay, DoesNotVouchForTheFirstReportThatItDrops) {
   EXPECT_EQ(shown[0], shown_before);
 }
 
-TEST_F(FilteredRelay, NorOnAQuietLinkWhoseSmallPacketsPass) {
+TEST_F(FilteredRelay, NorForRowsOnAQuietLinkWhoseSmallPacketsPass) {
   const Filter large = [](const auto& sent) { return sent.size > 1400; };
   const int shown_before = shown[0];
   pages = 0;
@@ -223,6 +224,19 @@ TEST_F(FilteredRelay, NorOnAQuietLinkWhoseSmallPacketsPass) {
   sums = 1;
   carry(300, large);
   EXPECT_EQ(air.vouched_until(0), now) << "packets have been made smaller";
+}
+
+TEST_F(FilteredRelay, NorOnAQuietLinkWhoseSmallPacketsPass) {
+  const Filter large = [](const auto& sent) { return sent.size > 1400; };
+  pages = rows = sums = 0;
+  seal_size = 1500;
+  carry(1, large);
+  const Instant dropped = now;
+  seal_size = 200;
+  for (int answers = 0; answers < 100; ++answers) {
+    carry(1, large);
+    ASSERT_FALSE(vouches_past(dropped)) << answers;
+  }
 }
 
 TEST_F(FilteredRelay, NorWhenItDropsOnlyTheRowsOfReportsAndTheirSums) {
