@@ -6,6 +6,7 @@ import re
 import socket
 import struct
 import threading
+import time
 from pathlib import Path
 from random import Random
 
@@ -138,6 +139,44 @@ def test_rp_filter_is_named_and_its_cure_works(tuner, listener, make_feed, tmp_p
         for setting, value in re.findall(r"(net\.ipv4\.\S+)=(\d)", deaf.stderr):
             Path("/proc/sys", *setting.split(".")).write_text(value)
         assert "Company 7" in kestrel(*read).stdout
+
+
+def warnings_of(daemon):
+    return str(daemon.call("/v1/status")[1]["warnings"])
+
+
+def test_rp_filter_is_named_once_it_drops_a_sender_that_it_let_through(tuner, listener, make_feed, tmp_path):
+    feed = feed_with_a_copy_to(listener, make_feed)
+    config = terminal_file(feed, tmp_path, 'address = "232.1.1.1:9302"\ninterface = "sat0"\n')
+    Path("/proc/sys/net/ipv4/conf/sat0/rp_filter").write_text("1")
+    run("ip", "route", "add", "198.51.100.7", "dev", "sat0")
+    with Daemon(feed, tmp_path / "daemon", config) as daemon:
+        with downlink(listener, ("232.1.1.1", 9302)):
+            assert daemon.call("/v1/read?key=K0007")[0] == 200
+        wait_until(lambda: "no_signal" in str(daemon.call("/v1/status")), "the fade")
+        time.sleep(3)
+        assert "rp_filter" not in warnings_of(daemon)
+        run("ip", "route", "delete", "198.51.100.7", "dev", "sat0")
+        wait_until(lambda: "rp_filter is 1" in warnings_of(daemon), "the filter's name")
+
+
+def test_a_spare_line_is_joined_when_it_appears_and_named_when_it_dies(tuner, listener, make_feed, tmp_path):
+    feed = feed_with_a_copy_to(listener, make_feed)
+    config = tmp_path / "two.toml"
+    spare = '\n[[lines]]\naddress = "232.1.1.1:9302"\ninterface = "sat0"\n'
+    config.write_text(feed.terminal_config.read_text() + spare)
+    tuner.unplug()
+    with Daemon(feed, tmp_path / "daemon", config) as daemon:
+        try:
+            assert daemon.call("/v1/read?key=K0007")[0] == 200
+            assert "line 2: there is no interface 'sat0'" in warnings_of(daemon)
+            wait_until(lambda: "line 2 brings no air" in warnings_of(daemon), "the silence of line 2")
+        finally:
+            tuner.plug_in()
+        with downlink(listener, ("232.1.1.1", 9302)):
+            wait_until(lambda: "line 2" not in warnings_of(daemon), "the air on line 2")
+        wait_until(lambda: "line 2 brings no air on 232.1.1.1:9302" in warnings_of(daemon), "its death")
+        assert "line 1" not in warnings_of(daemon)
 
 
 def test_a_list_of_sources_that_lacks_the_sender_is_named(tuner, listener, make_feed, tmp_path):

@@ -36,8 +36,9 @@ Part part_of_reply(const Bytes& reply, std::size_t offset) {
   return part;
 }
 
-/// Zero if there is no route.
-int index_of_route_to(UdpAddress destination) {
+}  // namespace
+
+unsigned index_of_route_to(UdpAddress destination) {
   const struct {
     rtmsg route{.rtm_family = AF_INET, .rtm_dst_len = 32};
     rtattr heading{.rta_len = RTA_LENGTH(sizeof(in_addr)), .rta_type = RTA_DST};
@@ -47,16 +48,14 @@ int index_of_route_to(UdpAddress destination) {
   for (std::size_t offset = sizeof(rtmsg);;) {
     const auto heading = part_of_reply<rtattr>(reply, offset);
     if (heading.rta_len == 0) return 0;
-    if (heading.rta_type == RTA_OIF) return part_of_reply<int>(reply, offset + sizeof heading);
+    if (heading.rta_type == RTA_OIF) return part_of_reply<unsigned>(reply, offset + sizeof heading);
     offset += RTA_ALIGN(heading.rta_len);
   }
 }
 
-}  // namespace
-
 std::string unplugged_interface(UdpAddress destination, const std::string& interface) try {
-  const int index =
-      interface.empty() ? index_of_route_to(destination) : find_interface(interface).imr_ifindex;
+  const int index = interface.empty() ? static_cast<int>(index_of_route_to(destination))
+                                      : find_interface(interface).imr_ifindex;
   const Bytes reply = ask_about_network(RTM_GETLINK, ifinfomsg{.ifi_index = index});
   const unsigned flags = part_of_reply<ifinfomsg>(reply, 0).ifi_flags;
   const bool unplugged = (flags & IFF_UP) != 0 && (flags & IFF_LOWER_UP) == 0;

@@ -10,4 +10,7 @@ namespace kestrel::os {
 /// whoever is changing the machine's network.
 std::string unplugged_interface(UdpAddress destination, const std::string& interface);
 
+/// The index of the interface by which the routes lead there, or zero if none does. Throws InputError.
+unsigned index_of_route_to(UdpAddress destination);
+
 }  // namespace kestrel::os

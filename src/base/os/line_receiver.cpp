@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "base/os/clock.h"
 
 namespace kestrel::os {
@@ -9,13 +11,15 @@ namespace {
 
 /// Longer than the slowest link leaves between two reports.
 constexpr Duration kSharedFor = std::chrono::seconds(30);
+/// A switch may stop the group for a moment when a port leaves it, so that is done only in a long silence.
+constexpr Duration kBetweenReminders = std::chrono::seconds(3);
 /// No feed sends this many datagrams to one port and none to the other.
 constexpr std::uint64_t kOneSidedDatagrams = 1000;
 
 }  // namespace
 
 LineReceiver::LineReceiver(const ListenSettings& settings, IsReport is_report)
-    : is_report_(is_report), main_(settings) {
+    : is_report_(is_report), main_(settings), reminder_due_(local_now() + kBetweenReminders) {
   if (!settings.address.is_multicast()) return;
   ListenSettings second = settings;
   second.address = main_.address().for_reports();
@@ -34,6 +38,16 @@ void LineReceiver::drain_until(const UdpReceiver::Handler& handler, const std::f
     handler(datagram, arrival);
   };
   on_main_port_ += main_.drain(take, [&] { return stop && reports_are_apart() && stop(); });
+  remind_switch_in_silence();
+}
+
+// A switch that has lost its table would otherwise learn of this listener only at its next query.
+void LineReceiver::remind_switch_in_silence() {
+  const Instant now = local_now();
+  if (!reports_ || now < reminder_due_) return;
+  reminder_due_ = now + kBetweenReminders;
+  const std::uint64_t heard = on_main_port_ + on_report_port_;
+  if (std::exchange(heard_before_, heard) == heard) main_.rejoin_with(*reports_);
 }
 
 void LineReceiver::drain_reports(const UdpReceiver::Handler& handler) {

@@ -39,12 +39,15 @@ class LineReceiver {
 
  private:
   [[nodiscard]] bool reports_are_apart() const;
+  void remind_switch_in_silence();
 
   IsReport is_report_;
   UdpReceiver main_;
   std::optional<UdpReceiver> reports_;
   std::uint64_t on_main_port_ = 0;
   std::uint64_t on_report_port_ = 0;
+  std::uint64_t heard_before_ = 0;
+  Instant reminder_due_;
   std::optional<Instant> shared_at_;  ///< When a report last came on the main port.
 };
 

@@ -12,7 +12,9 @@ namespace kestrel::os {
 /// senders that it hears, if any.
 std::optional<std::string> diagnose_silence(UdpAddress address, const std::string& interface, bool routed,
                                             const std::vector<UdpAddress>& sources = {});
-/// The same for a listener that has heard the air before, so that only its `sources` can be at fault.
-std::optional<std::string> diagnose_sources(UdpAddress address, const std::vector<UdpAddress>& sources);
+/// The same for a listener that has heard `sender` on this interface. Silence is then most likely a fade, so
+/// it names the filter only if that would now drop this sender. Throws InputError.
+std::optional<std::string> diagnose_stop(UdpAddress address, const std::string& interface, UdpAddress sender,
+                                         const std::vector<UdpAddress>& sources);
 
 }  // namespace kestrel::os

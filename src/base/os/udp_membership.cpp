@@ -41,8 +41,12 @@ GroupMembership::GroupMembership(const Descriptor& socket, UdpAddress group, std
 void GroupMembership::renew() {
   const unsigned index =
       interface_.empty() ? if_nametoindex(first_routed_.c_str()) : find_interface(interface_).imr_ifindex;
-  std::ignore = request(MCAST_LEAVE_GROUP, index_);  // It fails only if the last join did.
+  leave();
   join(index);
+}
+
+void GroupMembership::leave() const {
+  std::ignore = request(MCAST_LEAVE_GROUP, index_);  // It fails only if the socket is no member.
 }
 
 void GroupMembership::join(unsigned index) {

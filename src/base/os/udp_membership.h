@@ -17,6 +17,7 @@ class GroupMembership {
   /// Leaves, and joins on the interface as it is now. An interface that was made again may have its old
   /// index, so only a new join is sure to work. Throws InputError.
   void renew();
+  void leave() const;
 
   /// The index of the interface that was joined last.
   [[nodiscard]] unsigned interface_index() const { return index_; }

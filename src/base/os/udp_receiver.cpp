@@ -189,6 +189,7 @@ std::size_t UdpReceiver::drain(const Handler& handler, const std::function<bool(
       const std::uint64_t earlier = counters_.datagrams;
       if (deliver(message, handler) <= began) queued += counters_.datagrams - earlier;
     }
+    if (taken > 0) last_sender_ = {.host = ntohl(senders[taken - 1].sin_addr.s_addr)};
     stopped = taken == kSlots && stop && stop();
     if (taken < kSlots) clock_.emptied();
     if (taken < kSlots || stopped) break;
@@ -238,14 +239,27 @@ void UdpReceiver::watch_for_silence(bool heard) {
 std::optional<std::string> UdpReceiver::rejoin_and_diagnose() {
   const UdpAddress local = address();
   if (!membership_) {
-    if (heard_on_ || local.host >> 24U == IN_LOOPBACKNET) return std::nullopt;
-    return diagnose_silence(local, interface_with(local), false);
+    if (local.host >> 24U == IN_LOOPBACKNET) return std::nullopt;
+    const std::string interface = interface_with(local);
+    if (!heard_on_) return diagnose_silence(local, interface, false);
+    if (local.host == INADDR_ANY) return std::nullopt;
+    if (interface.empty()) throw InputError("this machine no longer has that address");
+    return diagnose_stop(local, interface, last_sender_, {});
   }
   membership_->renew();
-  // On an interface that has worked, silence is a fade, unless another server has begun to send.
-  if (heard_on_ == membership_->interface_index()) return diagnose_sources(local, membership_->sources());
-  return diagnose_silence(local, interface_name(membership_->interface_index()), routed_,
-                          membership_->sources());
+  const std::string interface = interface_name(membership_->interface_index());
+  if (heard_on_ == membership_->interface_index())
+    return diagnose_stop(local, interface, last_sender_, membership_->sources());
+  return diagnose_silence(local, interface, routed_, membership_->sources());
+}
+
+void UdpReceiver::rejoin_with(UdpReceiver& other) {
+  if (!membership_ || !other.membership_) return;
+  other.membership_->leave();
+  for (UdpReceiver* each : {this, &other}) {
+    each->silence_check_due_ = {};
+    each->watch_for_silence(false);
+  }
 }
 
 ClockReading UdpReceiver::read_clocks() const {

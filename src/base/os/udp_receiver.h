@@ -50,6 +50,10 @@ class UdpReceiver {
   /// address that each used. A link may go one way, so failures are ignored.
   void reply(ByteView datagram);
 
+  /// Leaves its group together with `other`, and joins again with it. The kernel tells the switch of a join
+  /// only if the group had no member left on this machine.
+  void rejoin_with(UdpReceiver& other);
+
   /// Blocks until something is queued, the timeout passes or a signal arrives.
   void wait(Duration timeout) const { wait_for_any({descriptor()}, timeout); }
   /// For poll().
@@ -87,6 +91,7 @@ class UdpReceiver {
   bool routed_;
   Instant silence_check_due_;
   std::optional<unsigned> heard_on_;  ///< The index of the interface that has worked, or zero for unicast.
+  UdpAddress last_sender_;
   std::optional<std::string> silence_warning_;
 };
 

@@ -1,4 +1,7 @@
 #include <gmock/gmock.h>
+#include <linux/if_ether.h>
+#include <netinet/ip.h>
+#include <netpacket/packet.h>
 #include <sched.h>
 
 #include "base/os/carrier.h"
@@ -167,6 +170,40 @@ TEST_F(TwoPorts, OneThatIsBlockedIsNamed) {
       hear(line, &LineReceiver::drain, 50);
     }
     EXPECT_THAT(line.silence_warning().value_or(""), AllOf(HasSubstr(":8700"), HasSubstr(blocked)));
+  }
+}
+
+TEST_F(TwoPorts, RemindTheSwitchOfTheirGroupInASilenceAndNotWhileOneHasTheAir) {
+  const Descriptor wire(socket(AF_PACKET, SOCK_DGRAM | SOCK_NONBLOCK, htons(ETH_P_IP)), "cannot capture");
+  const sockaddr_ll far{.sll_family = AF_PACKET, .sll_ifindex = find_interface("far").imr_ifindex};
+  ASSERT_EQ(bind(wire.get(), reinterpret_cast<const sockaddr*>(&far), sizeof far), 0);
+  LineReceiver line({group, "second"}, is_report);
+  UdpSender sender({{group}, "second"});
+  const auto switch_is_told_within = [&](Duration span, bool with_air) {
+    for (const Instant deadline = local_now() + span; local_now() < deadline;
+         sleep_until(local_now() + 20ms)) {
+      if (with_air) sender.send(one);
+      line.drain([](ByteView, Instant) {});
+      for (iphdr header{}; recv(wire.get(), &header, sizeof header, 0) > 0;) {
+        if (header.protocol == IPPROTO_IGMP) return true;
+      }
+    }
+    return false;
+  };
+  // The kernel repeats the report of the first join.
+  for (int reports = 0; switch_is_told_within(7s, true);) ASSERT_LE(++reports, 2);
+  EXPECT_TRUE(switch_is_told_within(20s, false));
+}
+
+TEST_F(Udp, AnInterfaceThatStopsWorkingIsNamed) {
+  for (const auto& [command, cause] : {std::pair("ip link set far down", "second has no carrier"),
+                                       std::pair("ip link set second down", "second is down")}) {
+    run("ip link set far up && ip link set second up");
+    UdpReceiver receiver({group, "second"});
+    UdpSender sender({{group}, "second"});
+    ASSERT_TRUE(gets_through(sender, receiver));
+    run(command);
+    EXPECT_THAT(await_warning(receiver), HasSubstr(cause));
   }
 }
 

@@ -1,6 +1,7 @@
 #include "server/resp/resp_server.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
@@ -136,6 +137,10 @@ class RespServer::Listener {
       return serve_connection(std::move(socket), acceptance, tls_.get(), shared_, gate_);
     }
     ++shared_.refused_connections;
+    if (next_warning_ <= os::local_now()) {
+      next_warning_ = os::local_now() + std::chrono::minutes(1);
+      spdlog::warn("refusing publishers' connections, since all {} are in use", max_connections_);
+    }
     Error ignored;
     if (!tls_) socket.write_some(asio::buffer(kTooMany), ignored);
   }
@@ -151,6 +156,7 @@ class RespServer::Listener {
   asio::steady_timer next_look_{accepting_};
   std::uint16_t port_ = 0;
   std::size_t turn_ = 0;
+  Instant next_warning_;
   std::vector<std::jthread> threads_;
 };
 

@@ -9,6 +9,7 @@
 #include "base/os/line_receiver.h"
 #include "kestrel/packet_source.h"
 #include "terminal/runtime/line_aligner.h"
+#include "terminal/runtime/line_comparison.h"
 #include "terminal/runtime/silence_warnings.h"
 
 namespace kestrel::runtime {
@@ -17,7 +18,7 @@ namespace kestrel::runtime {
 class SocketSource final : public PacketSource {
  public:
   /// It joins the `wanted` channels, and any that are added to them later. It keeps `silence` up to date.
-  /// Both must outlive it. Throws InputError.
+  /// Both must outlive it. Throws InputError if a channel has no line that can be joined.
   SocketSource(std::vector<config::TerminalLine> lines, const std::atomic<ChannelSet>& wanted,
                SilenceWarnings& silence);
 
@@ -42,10 +43,19 @@ class SocketSource final : public PacketSource {
     bool may_be_silent = false;
   };
 
+  /// A join that has yet to succeed.
+  struct Wanted {
+    os::ListenSettings settings;
+    std::uint8_t line = 0;
+    bool may_be_silent = false;
+    std::string obstacle;
+  };
+
   /// A channel that two lines carry.
   struct Pair {
     std::array<std::uint8_t, 2> lines{};
     LineAligner aligner;
+    LineComparison comparison;
 
     /// Gives the aligner's packets their lines' own numbers again.
     [[nodiscard]] PacketSink before(const PacketSink& sink) const {
@@ -55,7 +65,12 @@ class SocketSource final : public PacketSource {
     }
   };
 
-  void add(Join join);
+  /// Gives whether it has joined, and otherwise notes the obstacle. Throws os::PortTaken.
+  bool try_join(Wanted& wanted);
+  void join_or_wait(Wanted wanted);
+  void join_missing_lines();
+  void require_a_line(const std::vector<std::uint8_t>& carriers) const;
+  [[nodiscard]] std::vector<std::string> line_warnings() const;
   void join(ChannelIndex channel);
   void join_added_channels();
   void take(const Packet& packet, const PacketSink& sink);
@@ -66,6 +81,8 @@ class SocketSource final : public PacketSource {
   const std::atomic<ChannelSet>& wanted_;
   ChannelSet joined_;
   std::vector<Join> joins_;
+  std::vector<Wanted> missing_;
+  Instant next_try_;
   std::vector<os::KeptFromChildren> kept_;
   std::vector<std::string> failed_joins_;
   std::map<ChannelIndex, Pair> pairs_;
