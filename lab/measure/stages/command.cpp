@@ -97,6 +97,7 @@ sequencer::Entry entry_of(sequencer::Proposal& proposal, Version version) {
   sequencer::Entry entry{.commit = {.version = version}};
   entry.channels.clear();
   for (Bytes& changes : proposal.changes) entry.channels.push_back({.changes = std::move(changes)});
+  entry.loads = std::move(proposal.loads);
   entry.outcomes = sequencer::Proposal{.decisions = std::move(proposal.decisions)}.outcomes_at(version);
   return sequencer::decode_entry(encode_entry(entry));
 }
@@ -116,8 +117,7 @@ void run(const Options& options) {
   std::array stages{Stage("forward", clock), Stage("propose", clock), Stage("entry", clock),
                     Stage("apply", clock), Stage("decode", clock)};
   auto& [forwarding, proposing, composing, applying, decoding] = stages;
-  const sequencer::Admission admission{
-      .room = kMaxReportBytes, .largest = kMaxReportBytes, .budget = SIZE_MAX};
+  sequencer::Admission admission{.room = kMaxReportBytes, .largest = kMaxReportBytes, .budget = SIZE_MAX};
   sequencer::Proposal standby;
   sequencer::Ticket ticket = 0;
   std::size_t bytes = 0;
@@ -129,6 +129,7 @@ void run(const Options& options) {
         updater.batches_until(state.store().schema(), std::min(due, from_seconds(options.seconds)));
     forwarding.time([&] { sequencer.add(forwarded(std::move(batches), ticket), {}); });
     sequencer.reuse(state.take_spent_changes());
+    admission.loads = state.state().loads();
     sequencer::Proposal proposal;
     proposing.time([&] { proposal = sequencer.proposal(state.store(), state.retries(), admission, {}); });
     sequencer::Entry entry;

@@ -5,9 +5,10 @@
 #include <boost/sort/pdqsort/pdqsort.hpp>
 #include <cmath>
 #include <numeric>
+#include <optional>
 
 #include "base/record/radix_sort.h"
-#include "format/bits/bit_stream.h"
+#include "format/bits/grid.h"
 
 namespace kestrel::report_codec {
 namespace {
@@ -39,6 +40,24 @@ void sort_series(std::vector<std::int64_t>& numbers) {
   boost::sort::pdqsort_branchless(numbers.begin(), numbers.end());
 }
 
+float place_bits(std::uint64_t reach) { return rough_log2(std::max(reach, reach + 1)); }
+
+Bin joined(const Bin& lower, const Bin& upper) {
+  return {lower.lowest,
+          static_cast<std::uint64_t>(wrapping_subtract(upper.lowest, lower.lowest)) + upper.reach,
+          lower.count + upper.count};
+}
+
+/// What a bin and its numbers take, but for the gap before it. `whole` is the logarithm of the total.
+float bits_with_code(const Bin& bin, float whole) {
+  const float place = place_bits(bin.reach);
+  return static_cast<float>(bin.count) * (whole - rough_log2(bin.count) + place) + kBitsPerBin + place;
+}
+
+float gap_bits(const Bin& lower, const Bin& upper) {
+  return rough_log2(static_cast<std::uint64_t>(wrapping_subtract(upper.lowest, lower.lowest)) - lower.reach);
+}
+
 class Splitter {
  public:
   /// Some of the sorted numbers, and the best place to cut them.
@@ -58,7 +77,7 @@ class Splitter {
 
   [[nodiscard]] double bits(std::size_t begin, std::size_t end) const {
     const std::size_t count = end - begin;
-    const float place = rough_log2(std::max(reach(begin, end), reach(begin, end) + 1));
+    const float place = place_bits(reach(begin, end));
     const float gap = begin == 0 ? 0 : rough_log2(reach(begin - 1, begin + 1));
     return static_cast<double>(count) * (whole_ - rough_log2(count) + place) + kBitsPerBin + gap + place;
   }
@@ -114,11 +133,49 @@ std::vector<Bin> find_bins(std::vector<std::int64_t> numbers, std::size_t total,
   return bins;
 }
 
+void join_bins(std::vector<Bin>& bins, std::size_t total, std::size_t most_bins) {
+  if (bins.empty()) return;
+  const float whole = rough_log2(total);
+  std::size_t last = 0;
+  float last_bits = bits_with_code(bins.front(), whole);
+  for (const Bin& next : std::span(bins).subspan(1)) {
+    const Bin both = joined(bins[last], next);
+    const float together = bits_with_code(both, whole);
+    const float alone = bits_with_code(next, whole);
+    const bool joins = together <= last_bits + gap_bits(bins[last], next) + alone;
+    last += joins ? 0 : 1;
+    bins[last] = joins ? both : next;
+    last_bits = joins ? together : alone;
+  }
+  bins.resize(last + 1);
+  while (bins.size() > most_bins) {
+    std::pair<float, std::size_t> cheapest{INFINITY, 1};
+    for (std::size_t at = 1; at < bins.size(); ++at) {
+      const float loss = bits_with_code(joined(bins[at - 1], bins[at]), whole) -
+                         bits_with_code(bins[at - 1], whole) - bits_with_code(bins[at], whole);
+      cheapest = std::min(cheapest, {loss, at});
+    }
+    const auto upper = bins.begin() + static_cast<std::ptrdiff_t>(cheapest.second);
+    upper[-1] = joined(upper[-1], *upper);
+    bins.erase(upper);
+  }
+}
+
+double bits_in_bins(std::span<const Bin> bins, std::size_t total) {
+  const float whole = rough_log2(total);
+  double bits = 0;
+  for (const Bin& bin : bins)
+    bits += static_cast<double>(bin.count) * (whole - rough_log2(bin.count) + place_bits(bin.reach));
+  return bits;
+}
+
 std::int64_t common_divisor(std::span<const std::int64_t> numbers) {
   std::uint64_t divisor = 0;
+  std::optional<bits::Grid> grid;  // It tests faster than a division does.
   for (std::size_t at = 0; at < numbers.size() && divisor != 1 && numbers.size() > 1; ++at) {
-    const std::uint64_t magnitude = bits::magnitude_of(numbers[at]);
-    if (divisor == 0 || magnitude % divisor != 0) divisor = std::gcd(divisor, magnitude);
+    if (grid ? grid->holds(numbers[at]) : numbers[at] == 0) continue;
+    divisor = std::gcd(divisor, bits::magnitude_of(numbers[at]));
+    if (divisor <= INT64_MAX) grid.emplace(static_cast<std::int64_t>(divisor));
   }
   return divisor == 0 || divisor > INT64_MAX ? 1 : static_cast<std::int64_t>(divisor);
 }

@@ -16,6 +16,11 @@ struct Bin {
 /// The numbers are some of a series that has `total`. The bins ascend.
 std::vector<Bin> find_bins(std::vector<std::int64_t> numbers, std::size_t total, std::size_t most_bins);
 
+/// Joins neighbours among ascending bins where that saves bits, and then until there are at most `most_bins`.
+void join_bins(std::vector<Bin>& bins, std::size_t total, std::size_t most_bins);
+/// About what their numbers take, without the code.
+double bits_in_bins(std::span<const Bin> bins, std::size_t total);
+
 /// About how many bits a sample of a series would take, judged by the spacing of its numbers. It is a `share`
 /// of the series, and bears that much of the cost of the code.
 double estimate_bits(std::span<const std::int64_t> sample, double share);

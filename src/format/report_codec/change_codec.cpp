@@ -3,6 +3,8 @@
 #include "format/report_codec/change_parts.h"
 #include "format/report_codec/changes_by_column.h"
 #include "format/report_codec/id_list.h"
+#include "format/report_codec/plain_piece.h"
+#include "format/report_codec/row_format.h"
 #include "format/report_codec/row_reader.h"
 #include "format/report_codec/row_writer.h"
 
@@ -37,37 +39,44 @@ Bytes encode_removals(const std::vector<RecordId>& removals) {
   return padded(out, removals.size());
 }
 
-Bytes encode_rows(RowWriter& rows, const ForEach& for_each) {
+Bytes encode_rows(const Schema& schema, const CellList& list, std::size_t records_in_chunk,
+                  const ForEach& for_each, PieceLessons* lessons) {
   bits::BitWriter out;
-  const std::size_t cells = rows.write(out, for_each);
+  const std::size_t cells = write_rows(schema, list, records_in_chunk, for_each, lessons, out);
   return padded(out, cells);
 }
 
 /// A row's last cell is coded even if it has no value, which gives the row's length.
 Bytes encode_listings(const Schema& schema, const std::vector<Listing>& listings, const ForEach& for_each) {
-  RowWriter rows(schema, kListingsInChunk);
+  CellList rows;
   std::size_t cells = 0;
   for (const auto& [id, row] : listings) {
     if (row.empty()) throw FormatError("a listing has no valid key");
     cells += row.size();
     for (std::size_t field = 0; field < row.size(); ++field) {
       if (has_value(row[field]) || field + 1 == row.size())
-        rows.add(id, static_cast<FieldIndex>(field), row[field], false, nullptr);
+        rows.add(id, static_cast<FieldIndex>(field), ValueView::of(row[field]));
     }
   }
-  Bytes bytes = encode_rows(rows, for_each);
+  Bytes bytes = encode_rows(schema, rows, kListingsInChunk, for_each, nullptr);
   bytes.resize(std::max(bytes.size(), Allowance::bytes_for(cells)));
   return bytes;
 }
 
-Bytes encode_edits(const Schema& schema, const std::vector<Edit>& edits, std::span<const Value> previous,
-                   const ForEach& for_each) {
-  RowWriter rows(schema, kEditsInChunk);
-  for (std::size_t at = 0; at < edits.size(); ++at) {
-    const Edit& edit = edits[at];
-    rows.add(edit.id, edit.field, edit.value, edit.relative, at < previous.size() ? &previous[at] : nullptr);
+std::array<ByteView, kEdits + 1> split_parts(ByteView bytes) {
+  std::array<ByteView, kEdits + 1> parts;
+  if (bytes.empty()) return parts;
+  Reader in(bytes);
+  const unsigned first = in.fixed<std::uint8_t>();
+  unsigned present = first >> kFormatBits;
+  if (bits::low_bits(first, kFormatBits) != kByRow || present == 0)
+    throw FormatError("the changes have an unknown format version");
+  for (; present != 0; present &= present - 1) {
+    ByteView& part = parts[std::countr_zero(present)];
+    part = (present & (present - 1)) == 0 ? in.rest() : in.sized();
+    if (part.empty()) throw FormatError("the data ends early");
   }
-  return encode_rows(rows, for_each);
+  return parts;
 }
 
 Bytes join_parts(unsigned first_byte, std::span<const Bytes> parts) {
@@ -95,32 +104,26 @@ void with_ids(ByteView part, const RecordFilter& filter, const Visit& visit) {
 
 Bytes encode_changes(const Schema& schema, const Changes& changes, std::span<const Value> previous,
                      const ForEach& for_each) {
+  return encode_piece(schema, changes, CellList(changes.edits, previous), for_each, nullptr);
+}
+
+Bytes encode_piece(const Schema& schema, const Changes& keys, const CellList& edits, const ForEach& for_each,
+                   PieceLessons* lessons) {
   std::vector<Bytes> parts;
   unsigned first = kByRow;
   const auto add = [&](Part part, Bytes bytes) {
     first |= 1U << (kFormatBits + part);
     parts.push_back(std::move(bytes));
   };
-  if (!changes.range_changes.empty()) add(kRangeChanges, encode_range_changes(changes.range_changes));
-  if (!changes.removals.empty()) add(kRemovals, encode_removals(changes.removals));
-  if (!changes.listings.empty()) add(kListings, encode_listings(schema, changes.listings, for_each));
-  if (!changes.edits.empty()) add(kEdits, encode_edits(schema, changes.edits, previous, for_each));
+  if (!keys.range_changes.empty()) add(kRangeChanges, encode_range_changes(keys.range_changes));
+  if (!keys.removals.empty()) add(kRemovals, encode_removals(keys.removals));
+  if (!keys.listings.empty()) add(kListings, encode_listings(schema, keys.listings, for_each));
+  if (!edits.cells.empty()) add(kEdits, encode_rows(schema, edits, kEditsInChunk, for_each, lessons));
   return join_parts(first, parts);
 }
 
-CodedChanges::CodedChanges(const Schema& schema, ByteView bytes) : schema_(schema) {
-  if (bytes.empty()) return;
-  Reader in(bytes);
-  const unsigned first = first_byte_ = in.fixed<std::uint8_t>();
-  unsigned present = first >> kFormatBits;
-  if (bits::low_bits(first, kFormatBits) != kByRow || present == 0)
-    throw FormatError("the changes have an unknown format version");
-  for (; present != 0; present &= present - 1) {
-    ByteView& part = parts_[std::countr_zero(present)];
-    part = (present & (present - 1)) == 0 ? in.rest() : in.sized();
-    if (part.empty()) throw FormatError("the data ends early");
-  }
-}
+CodedChanges::CodedChanges(const Schema& schema, ByteView bytes)
+    : schema_(schema), first_byte_(bytes.empty() ? 0 : bytes.front()), parts_(split_parts(bytes)) {}
 
 void CodedChanges::read_range_changes(std::vector<RangeChange>& range_changes) const {
   with_ids(parts_[kRangeChanges], {}, [&](const IdList& pages, bits::BitReader& in, Allowance& allowance) {
@@ -185,6 +188,25 @@ void decode_changes(const Schema& schema, ByteView bytes, Changes& changes) {
   coded.read_removals(changes.removals);
   coded.read_listings(changes.listings);
   coded.read_edits(changes.edits);
+}
+
+PlainPiece decode_piece(const Schema& schema, ByteView bytes) {
+  PlainPiece piece;
+  if (is_by_column(bytes)) {
+    piece.keys = decode_by_column(schema, bytes);
+    piece.edits = CellList(std::exchange(piece.keys.edits, {}));
+    const std::vector<Cell>& cells = piece.edits.cells;
+    if (std::ranges::adjacent_find(cells, std::ranges::greater_equal(), &Cell::order) != cells.end())
+      throw FormatError("a piece's edits are out of order");
+    return piece;
+  }
+  const CodedChanges coded(schema, bytes);
+  coded.read_range_changes(piece.keys.range_changes);
+  coded.read_removals(piece.keys.removals);
+  coded.read_listings(piece.keys.listings);
+  if (const ByteView edits = split_parts(bytes)[kEdits]; !edits.empty())
+    piece.edits = read_all_edits(schema, edits);
+  return piece;
 }
 
 }  // namespace kestrel::report_codec

@@ -1,6 +1,7 @@
 #include "format/report_codec/forms.h"
 
 #include "base/record/text_mask.h"
+#include "format/report_codec/plain_piece.h"
 #include "format/report_codec/text_series.h"
 
 namespace kestrel::report_codec {
@@ -16,24 +17,24 @@ constexpr double kSpelledIfRandom = 0.95;
 
 /// The edits of one field.
 struct FieldEdits {
+  bool is_free = false;  ///< They may take a form that can be undone.
   std::size_t count = 0;
   std::size_t beside_whole = 0;       ///< Those in a record that needs old values anyway.
   std::vector<std::uint32_t> places;  ///< Of the texts that keep their length.
 };
 
-const std::string& text_in(const Value& value) { return std::get<std::string>(value); }
-
 class FormChooser {
  public:
-  FormChooser(const Layout& layout, const Forms& forms, std::span<Edit> edits,
-              std::span<const Value> previous)
-      : layout_(layout), forms_(forms), edits_(edits), previous_(previous), fields_(layout.field_count()) {
-    for (std::uint32_t place = 0; place < edits.size(); ++place) {
-      FieldEdits& field = fields_.at(edits[place].field);
+  FormChooser(const Layout& layout, const Forms& forms, CellList& edits)
+      : forms_(forms), edits_(edits), cells_(edits.cells), fields_(layout.field_count()) {
+    for (FieldIndex index = 0; FieldEdits & field : fields_)
+      field.is_free = (forms.whole & only(layout.group_of(index++))) == 0;
+    for (std::uint32_t place = 0; place < cells_.size(); ++place) {
+      const Cell& cell = cells_[place];
+      FieldEdits& field = fields_.at(cell.field);
       ++field.count;
-      const auto* text = std::get_if<std::string>(&edits[place].value);
-      const auto* old = std::get_if<std::string>(&previous[place]);
-      if (text != nullptr && old != nullptr && text->size() == old->size() && *text != *old && is_free(place))
+      if (cell.kind == Cell::Kind::kText && cell.old_kind == Cell::Kind::kText && field.is_free &&
+          text(place).size() == old_text(place).size() && text(place) != old_text(place))
         field.places.push_back(place);
     }
   }
@@ -43,50 +44,53 @@ class FormChooser {
       const std::optional<Alphabet> alphabet = choose_masks(field);
       if (!alphabet) continue;
       for (const std::uint32_t place : field.places) {
-        edits_[place].value = alphabet->mask(text_in(edits_[place].value), text_in(previous_[place]));
-        edits_[place].relative = true;
+        cells_[place].value = edits_.keep(alphabet->mask(text(place), old_text(place)));
+        cells_[place].kind = Cell::Kind::kMask;
       }
     }
   }
 
   void subtract_numbers() {
-    for (std::span<const Edit> rest = edits_; !rest.empty();) {
-      const std::size_t first = edits_.size() - rest.size();
-      const std::span<const Edit> record = take_record(rest);
-      bool has_whole = false;
-      for (std::size_t place = first; place < first + record.size(); ++place)
-        has_whole = has_whole || !(edits_[place].relative || has_difference(place));
-      for (const Edit& edit : record.first(has_whole ? record.size() : 0)) ++fields_[edit.field].beside_whole;
-    }
-    for (std::size_t place = 0; place < edits_.size(); ++place) {
-      Edit& edit = edits_[place];
-      if (!has_difference(place) || 2 * fields_[edit.field].beside_whole > fields_[edit.field].count)
+    if (forms_.shortest) return;
+    for (std::size_t place = 0; place < cells_.size();) {
+      if (has_difference(cells_[place]) || cells_[place].is_relative()) {
+        ++place;
         continue;
-      auto& number = std::get<std::int64_t>(edit.value);
-      number = wrapping_subtract(number, std::get<std::int64_t>(previous_[place]));
-      edit.relative = true;
+      }
+      const RecordId id = cells_[place].id;
+      while (place > 0 && cells_[place - 1].id == id) --place;
+      for (; place < cells_.size() && cells_[place].id == id; ++place)
+        ++fields_[cells_[place].field].beside_whole;
+    }
+    for (FieldEdits& field : fields_) field.is_free = field.is_free && 2 * field.beside_whole <= field.count;
+    for (Cell& cell : cells_) {
+      if (!has_difference(cell)) continue;
+      cell.value = wrapping_subtract(cell.value, cell.old);
+      cell.kind = Cell::Kind::kDifference;
     }
   }
 
  private:
+  [[nodiscard]] std::string_view text(std::size_t place) const { return edits_.text_at(cells_[place].value); }
+  [[nodiscard]] std::string_view old_text(std::size_t place) const {
+    return edits_.text_at(cells_[place].old);
+  }
+
   [[nodiscard]] std::optional<Alphabet> choose_masks(const FieldEdits& field) const {
     // Texts that keep their length only by chance are not worth a column of their own.
     return 2 * field.places.size() > field.count ? alphabet_that_pays(field.places) : std::nullopt;
   }
 
-  [[nodiscard]] bool is_free(std::size_t place) const {
-    return (forms_.whole & only(layout_.group_of(edits_[place].field))) == 0;
-  }
-  [[nodiscard]] bool has_difference(std::size_t place) const {
-    return std::holds_alternative<std::int64_t>(edits_[place].value) &&
-           std::holds_alternative<std::int64_t>(previous_[place]) && is_free(place) && !forms_.shortest;
+  [[nodiscard]] bool has_difference(const Cell& cell) const {
+    return cell.kind == Cell::Kind::kNumber && cell.old_kind == Cell::Kind::kNumber &&
+           fields_[cell.field].is_free;
   }
 
   [[nodiscard]] Alphabet::Letters letters_of(std::span<const std::uint32_t> places) const {
     std::array<bool, Alphabet::kAllLetters> seen{};
     for (std::size_t texts = 0; const std::uint32_t place : places) {
-      for (const Value* value : {&std::as_const(edits_[place].value), &previous_[place]}) {
-        for (const std::uint8_t letter : as_bytes(text_in(*value))) seen[letter] = true;
+      for (const std::string_view each : {text(place), old_text(place)}) {
+        for (const std::uint8_t letter : as_bytes(each)) seen[letter] = true;
       }
       // Bytes that look random are not worth reading to the end.
       if (++texts == kSampledTexts && std::ranges::count(seen, false) < 32) return ~Alphabet::Letters();
@@ -103,8 +107,8 @@ class FormChooser {
     std::vector<std::string_view> texts;
     std::vector<std::string_view> old_texts;
     for (const std::uint32_t place : places.first(std::min(places.size(), kSampledTexts))) {
-      old_texts.emplace_back(text_in(previous_[place]));
-      const std::size_t length = texts.emplace_back(text_in(edits_[place].value)).size();
+      old_texts.emplace_back(old_text(place));
+      const std::size_t length = texts.emplace_back(text(place)).size();
       packed += static_cast<double>(seen.packed_bits(length));
       plain += static_cast<double>(8 * length);
     }
@@ -119,20 +123,25 @@ class FormChooser {
     return listed < plain ? seen : Alphabet(~Alphabet::Letters());
   }
 
-  const Layout& layout_;
   const Forms& forms_;
-  std::span<Edit> edits_;
-  std::span<const Value> previous_;
+  CellList& edits_;
+  std::span<Cell> cells_;
   std::vector<FieldEdits> fields_;
 };
 
 }  // namespace
 
-void make_reversible(const Layout& layout, const Forms& forms, std::span<Edit> edits,
-                     std::span<const Value> previous) {
-  FormChooser chooser(layout, forms, edits, previous);
+void make_reversible(const Layout& layout, const Forms& forms, CellList& edits) {
+  FormChooser chooser(layout, forms, edits);
   chooser.mask_texts();
   chooser.subtract_numbers();
+}
+
+void make_reversible(const Layout& layout, const Forms& forms, std::span<Edit> edits,
+                     std::span<const Value> previous) {
+  CellList list(edits, previous);
+  make_reversible(layout, forms, list);
+  std::ranges::transform(list.cells, edits.begin(), [&](const Cell& cell) { return list.edit_of(cell); });
 }
 
 }  // namespace kestrel::report_codec

@@ -1,6 +1,7 @@
 #include "format/report_codec/number_code.h"
 
 #include <cmath>
+#include <numeric>
 #include <tuple>
 
 namespace kestrel::report_codec {
@@ -8,6 +9,10 @@ namespace {
 
 constexpr std::size_t kMaxBinsPerGrid = PrefixCode::kMaxSymbols / 2;
 constexpr std::size_t kSurveyed = 64;
+/// A lesson no longer fits once the numbers take this share more than those that it was learned from, beyond
+/// the bits that chance would explain.
+constexpr double kMostLossToLesson = 0.1;
+constexpr double kChanceBits = 8;
 
 /// Every number is a multiple of a fine grid. Many may also be multiples of one of these times that, as round
 /// lots and the prices of larger ticks are. Those are binned apart. Each divides the next.
@@ -36,6 +41,16 @@ std::size_t find_coarse_grid(std::span<const std::int64_t> numbers, const bits::
     if (saving > best_saving) std::tie(best, best_saving) = std::pair(grid, saving);
   }
   return best;
+}
+
+/// The place of the last of 2^`Levels` cuts that does not exceed `step`.
+template <unsigned Levels>
+std::size_t stretch_of(const std::int64_t* cuts, std::int64_t step) {
+  std::size_t place = 0;
+#pragma GCC unroll 6
+  for (std::size_t half = 1U << Levels >> 1U; half > 0; half /= 2)
+    place += half & (0 - static_cast<std::size_t>(cuts[place + half] <= step));
+  return place;
 }
 
 void write_bins(bits::BitWriter& out, const std::vector<Bin>& bins) {
@@ -74,30 +89,140 @@ std::uint64_t read_wide(bits::BitReader& in) {
   return std::uint64_t{top} << (width - top) | bits::low_bits(word >> taken, width - top);
 }
 
-NumberEncoder::NumberEncoder(std::span<const std::int64_t> numbers)
-    : fine_(common_divisor(numbers)),
-      coarse_index_(find_coarse_grid(numbers, fine_)),
-      coarse_(kCoarseGrids[coarse_index_]),
-      bins_(bins_for(numbers)),
-      code_(counts()) {}
-
-std::array<std::vector<Bin>, 2> NumberEncoder::bins_for(std::span<const std::int64_t> numbers) const {
-  std::array<Series, 2> steps;
-  steps[0].reserve(numbers.size());
-  for (const std::int64_t number : numbers) {
-    const auto [grid, step] = locate(number);
-    steps[grid].push_back(step);
+NumberEncoder::NumberEncoder(std::span<const std::int64_t> numbers, CodeLesson* lesson)
+    : steps_(numbers.size()), stretches_(numbers.size()) {
+  if (lesson == nullptr || lesson->fine == 0 || !follow(numbers, *lesson)) {
+    search(numbers);
+    if (lesson != nullptr) *lesson = as_lesson();
   }
-  return {find_bins(std::move(steps[0]), numbers.size(), kMaxBinsPerGrid),
-          find_bins(std::move(steps[1]), numbers.size(), kMaxBinsPerGrid)};
+  make_symbols();
 }
 
-std::vector<std::size_t> NumberEncoder::counts() const {
+void NumberEncoder::set_grids(std::int64_t fine, std::size_t coarse_index) {
+  fine_ = bits::Grid(fine);
+  coarse_index_ = coarse_index;
+  coarse_ = kCoarseGrids[coarse_index];
+}
+
+void NumberEncoder::search(std::span<const std::int64_t> numbers) {
+  const std::int64_t fine = common_divisor(numbers);
+  set_grids(fine, find_coarse_grid(numbers, bits::Grid(fine)));
+  std::array<Series, 2> steps;
+  steps[0].reserve(numbers.size());
+  for (std::size_t at = 0; at < numbers.size(); ++at) {
+    const auto [grid, step] = locate(numbers[at]);
+    steps[grid].push_back(steps_[at] = step);
+    stretches_[at] = static_cast<std::uint8_t>(grid);
+  }
+  for (const std::size_t grid : {0, 1})
+    bins_[grid] = find_bins(std::move(steps[grid]), numbers.size(), kMaxBinsPerGrid);
+  for (std::size_t at = 0; at < numbers.size(); ++at) {
+    const std::size_t grid = stretches_[at];
+    stretches_[at] = static_cast<std::uint8_t>(
+        grid * bins_[0].size() +
+        bits::last_not_above(std::span<const Bin>(bins_[grid]), steps_[at], &Bin::lowest));
+  }
+  std::iota(symbols_by_stretch_.begin(), symbols_by_stretch_.end(), 0);
+}
+
+bool NumberEncoder::follow(std::span<const std::int64_t> numbers, const CodeLesson& lesson) {
+  set_grids(lesson.fine, lesson.coarse_index);
+  std::array<std::int64_t, 2 * kStretches> cuts;  // NOLINT(*-member-init): it is filled
+  cuts.fill(INT64_MAX);
+  for (const std::size_t grid : {0, 1}) std::ranges::copy(lesson.cuts[grid], &cuts[grid * kStretches]);
+  struct Stretch {
+    std::int64_t lowest = INT64_MAX;
+    std::int64_t highest = INT64_MIN;
+    std::size_t count = 0;
+  };
+  std::array<Stretch, 2 * kStretches> stretches;
+  // The grids are copied so that they stay in registers.
+  const auto count_all = [&, fine = fine_, coarse = coarse_]<unsigned Levels, bool HasGrids>() {
+    std::int64_t* const steps = steps_.data();
+    std::uint8_t* const places = stretches_.data();
+    const std::uint64_t has_coarse = coarse_index_ != 0 ? 1 : 0;
+    for (std::size_t at = 0; at < numbers.size(); ++at) {
+      std::int64_t step = numbers[at];
+      std::size_t place = 0;
+      if constexpr (HasGrids) {
+        if (!fine.holds(step)) return false;
+        step = fine.steps_to(step);
+        const std::uint64_t grid = has_coarse & static_cast<std::uint64_t>(coarse.holds(step));
+        step ^= (step ^ coarse.steps_to(step)) & -static_cast<std::int64_t>(grid);
+        place = grid * kStretches;
+      }
+      place += stretch_of<Levels>(&cuts[place], step);
+      Stretch& stretch = stretches[place];
+      stretch = {std::min(stretch.lowest, step), std::max(stretch.highest, step), stretch.count + 1};
+      steps[at] = step;
+      places[at] = static_cast<std::uint8_t>(place);
+    }
+    return true;
+  };
+  const auto count_within = [&]<unsigned Levels>() {
+    return lesson.fine == 1 && coarse_index_ == 0 ? count_all.template operator()<Levels, false>()
+                                                  : count_all.template operator()<Levels, true>();
+  };
+  const std::size_t most_cuts = std::max(lesson.cuts[0].size(), lesson.cuts[1].size());
+  if (!(most_cuts <= 16 ? count_within.operator()<4>() : count_within.operator()<6>())) return false;
+
+  for (const std::size_t grid : {0, 1}) {
+    const std::span own = std::span(stretches).subspan(grid * kStretches, kStretches);
+    std::vector<Bin>& bins = bins_[grid];
+    bins.reserve(kStretches);
+    for (const auto& [lowest, highest, count] : own) {
+      if (count != 0)
+        bins.push_back({lowest, static_cast<std::uint64_t>(wrapping_subtract(highest, lowest)), count});
+    }
+    join_bins(bins, numbers.size(), kMaxBinsPerGrid);
+    for (std::size_t place = 0, bin = 0; place < own.size(); ++place) {
+      if (own[place].count == 0) continue;
+      if (bin + 1 < bins.size() && own[place].lowest == bins[bin + 1].lowest) ++bin;
+      symbols_by_stretch_[grid * kStretches + place] =
+          static_cast<std::uint8_t>(grid * bins_[0].size() + bin);
+    }
+  }
+  const auto count = static_cast<double>(numbers.size());
+  return bits_of_numbers() <=
+         count * lesson.bits_each * (1 + kMostLossToLesson) + kChanceBits * std::sqrt(count);
+}
+
+double NumberEncoder::bits_of_numbers() const {
+  return bits_in_bins(bins_[0], steps_.size()) + bits_in_bins(bins_[1], steps_.size());
+}
+
+CodeLesson NumberEncoder::as_lesson() const {
+  CodeLesson lesson{fine_.step(), coarse_index_, {}, bits_of_numbers() / static_cast<double>(steps_.size())};
+  for (const std::size_t grid : {0, 1}) {
+    std::vector<std::int64_t>& cuts = lesson.cuts[grid] = {INT64_MIN};
+    for (const Bin& bin : bins_[grid]) {
+      // The end of a bin that reaches the highest number wraps, and is left out.
+      for (const std::int64_t cut :
+           {bin.lowest, wrapping_add(bin.lowest, static_cast<std::int64_t>(bin.reach + 1))}) {
+        if (cut > cuts.back() && cuts.size() < kStretches) cuts.push_back(cut);
+      }
+    }
+  }
+  return lesson;
+}
+
+void NumberEncoder::make_symbols() {
   std::vector<std::size_t> counts;
+  counts.reserve(bins_[0].size() + bins_[1].size());
   for (const std::vector<Bin>& bins : bins_) {
     for (const Bin& bin : bins) counts.push_back(bin.count);
   }
-  return counts;
+  const PrefixCode& code = code_.emplace(counts);
+  symbols_.reserve(counts.size());
+  for (const std::vector<Bin>& bins : bins_) {
+    for (const Bin& bin : bins) {
+      const unsigned low_width = bits::BitReader::low_width(bin.reach);
+      symbols_.push_back({bin.lowest, bin.reach, std::uint64_t{1} << low_width,
+                          static_cast<std::uint16_t>(code.code_of(symbols_.size())),
+                          static_cast<std::uint16_t>(code.length_of(symbols_.size())),
+                          static_cast<std::uint16_t>(low_width)});
+    }
+  }
 }
 
 void NumberEncoder::write_code(bits::BitWriter& out) const {
@@ -105,7 +230,7 @@ void NumberEncoder::write_code(bits::BitWriter& out) const {
   out.golomb(coarse_index_);
   write_bins(out, bins_[0]);
   if (coarse_index_ != 0) write_bins(out, bins_[1]);
-  code_.write_lengths(out);
+  code_.value().write_lengths(out);
 }
 
 void NumberEncoder::write_short_code(bits::BitWriter& out) const {

@@ -3,10 +3,12 @@
 #pragma once
 
 #include <memory_resource>
+#include <optional>
 
 #include "format/bits/grid.h"
 #include "format/bits/search.h"
 #include "format/report_codec/binning.h"
+#include "format/report_codec/lessons.h"
 #include "format/report_codec/prefix_code.h"
 
 namespace kestrel::report_codec {
@@ -21,8 +23,8 @@ std::uint64_t read_wide(bits::BitReader& in);
 /// It codes numbers as steps of two grids, each with its bins.
 class NumberEncoder {
  public:
-  /// There is at least one number.
-  explicit NumberEncoder(std::span<const std::int64_t> numbers);
+  /// There is at least one number. It starts from `lesson` while that fits, and otherwise renews it.
+  explicit NumberEncoder(std::span<const std::int64_t> numbers, CodeLesson* lesson = nullptr);
 
   void write_code(bits::BitWriter& out) const;
   /// The same after a flag, or else only the number, if all are equal.
@@ -30,45 +32,71 @@ class NumberEncoder {
 
   /// Takes one of the numbers that it was made for.
   void put(bits::BitWriter& out, std::int64_t number) const {
-    put(out, number, [&](std::uint64_t word, unsigned length) { out.bits(word, length); });
-  }
-  /// The same, but bits that fit bits::kBitsAtOnce go to `take_word` instead. Says whether they did.
-  [[gnu::always_inline]] bool put(bits::BitWriter& out, std::int64_t number, const auto& take_word) const {
     const auto [grid, step] = locate(number);
-    const std::vector<Bin>& bins = bins_[grid];
-    const std::size_t bin = bits::last_not_above(std::span(bins), step, &Bin::lowest);
-    const std::size_t symbol = grid * bins_[0].size() + bin;
-    const auto offset = static_cast<std::uint64_t>(wrapping_subtract(step, bins[bin].lowest));
-    const unsigned low_width = bits::BitReader::low_width(bins[bin].reach);
-    if (low_width < bits::kBitsAtOnce - PrefixCode::kLongestCode) [[likely]] {
+    const std::size_t bin = bits::last_not_above(std::span(bins_[grid]), step, &Bin::lowest);
+    put_long(out, symbols_[grid * bins_[0].size() + bin], step);
+  }
+  /// Codes all the numbers that it was made for. Those that fit bits::kBitsAtOnce go to `take_word(at, word,
+  /// length)`, and the others to the BitWriter that `writer_for(at)` gives.
+  void put_all(const auto take_word, const auto& writer_for) const {
+    const Symbol* const symbols = symbols_.data();
+    const std::span<const std::int64_t> steps = steps_;
+    const std::uint8_t* const stretches = stretches_.data();
+    for (std::size_t at = 0; at < steps.size(); ++at) {
+      const Symbol& symbol = symbols[symbols_by_stretch_[stretches[at]]];
+      if (symbol.low_width >= bits::kBitsAtOnce - PrefixCode::kLongestCode) [[unlikely]] {
+        put_long(writer_for(at), symbol, steps[at]);
+        continue;
+      }
       // As up_to(), in one word with the code and without a branch.
-      const unsigned length = code_.length_of(symbol);
-      const unsigned top =
-          bits::BitReader::top_bits(bits::low_bits(offset, low_width), low_width, bins[bin].reach);
-      take_word(code_.code_of(symbol) | offset << length, length + low_width + top);
-      return true;
+      const auto offset = static_cast<std::uint64_t>(wrapping_subtract(steps[at], symbol.lowest));
+      const auto top = static_cast<unsigned>((offset | symbol.top_bit) <= symbol.reach);
+      take_word(at, symbol.code | offset << symbol.length, symbol.length + symbol.low_width + top);
     }
-    out.bits(code_.code_of(symbol), code_.length_of(symbol));
-    out.up_to(offset, bins[bin].reach);
-    return false;
   }
 
  private:
+  /// A lesson cuts each grid into at most this many.
+  static constexpr std::size_t kStretches = 64;
+
+  struct Symbol {
+    std::int64_t lowest;
+    std::uint64_t reach;
+    std::uint64_t top_bit;
+    std::uint16_t code;
+    std::uint16_t length;
+    std::uint16_t low_width;
+  };
+
+  static void put_long(bits::BitWriter& out, const Symbol& symbol, std::int64_t step) {
+    out.bits(symbol.code, symbol.length);
+    out.up_to(static_cast<std::uint64_t>(wrapping_subtract(step, symbol.lowest)), symbol.reach);
+  }
   /// Which grid a number is on, and how many steps along.
   [[nodiscard]] std::pair<std::size_t, std::int64_t> locate(std::int64_t number) const {
     const std::int64_t steps = fine_.steps_to(number);
     if (coarse_index_ != 0 && coarse_.holds(steps)) return {1, coarse_.steps_to(steps)};
     return {0, steps};
   }
-  [[nodiscard]] std::array<std::vector<Bin>, 2> bins_for(std::span<const std::int64_t> numbers) const;
-  /// How many numbers each bin has.
-  [[nodiscard]] std::vector<std::size_t> counts() const;
+  void set_grids(std::int64_t fine, std::size_t coarse_index);
+  /// Sorts the numbers to find their bins.
+  void search(std::span<const std::int64_t> numbers);
+  /// Counts the numbers between the lesson's cuts, and makes bins of those stretches. Says whether that gave
+  /// a code about as good as the lesson's own.
+  bool follow(std::span<const std::int64_t> numbers, const CodeLesson& lesson);
+  [[nodiscard]] CodeLesson as_lesson() const;
+  [[nodiscard]] double bits_of_numbers() const;
+  void make_symbols();
 
   bits::Grid fine_;
-  std::size_t coarse_index_;
+  std::size_t coarse_index_ = 0;
   bits::Grid coarse_;
   std::array<std::vector<Bin>, 2> bins_;
-  PrefixCode code_;
+  std::optional<PrefixCode> code_;
+  std::vector<Symbol> symbols_;
+  Series steps_;                         ///< By number, along its grid.
+  std::vector<std::uint8_t> stretches_;  ///< By number. Without a lesson, each bin is a stretch.
+  std::array<std::uint8_t, 2 * kStretches> symbols_by_stretch_{};
 };
 
 /// Its tables lie in `memory`, which must outlive it and frees them. Every call may throw FormatError.

@@ -12,6 +12,9 @@ constexpr std::size_t kChoicesWeighed = 2;
 constexpr std::size_t kFewestForACode = 8;
 constexpr double kBitsForAReference = 4;
 constexpr double kBitsForACode = 100;
+/// A lesson is followed this often, and up to as often again, so that columns do not all renew theirs at
+/// once.
+constexpr unsigned kLeastUsesOfLesson = 24;
 
 /// How much neighbours differ: a quick stand-in for the bits that a series would take.
 std::size_t roughness(const Series& numbers) {
@@ -24,28 +27,72 @@ std::size_t roughness(const Series& numbers) {
 
 }  // namespace
 
-std::array<std::vector<std::uint32_t>, 2> NumberColumn::places_by_set(const RowShape& shape,
-                                                                      bool split) const {
+NumberColumn::NumberColumn(const RowShape& shape, ColumnName name, Cells cells, bool plain, Earlier earlier,
+                           ColumnLesson* lesson)
+    : shape_(shape), name_(name), cells_(cells), plain_(plain), lesson_(lesson) {
+  if (lesson != nullptr && follow(*lesson, earlier)) {
+    --lesson->uses_left;
+    return;
+  }
+  choose(earlier);
+  if (lesson != nullptr) *lesson = as_lesson(earlier);
+}
+
+bool NumberColumn::follow(const ColumnLesson& lesson, Earlier earlier) {
+  const std::size_t count = cells_.records.size();
+  if (lesson.uses_left == 0 || count > 2 * lesson.cells + kFewestForACode) return false;
+  if (lesson.split && close_cells() % count == 0) return false;
+  for (const std::size_t set : {0, 1}) {
+    const std::optional<ColumnName> wanted = lesson.references[set];
+    references_[set] = wanted ? kOwnLatest : kNoReference;
+    if (!wanted || wanted == name_) continue;
+    const auto source = std::ranges::find_if(
+        earlier, [&](const NumberColumn* column) { return column != nullptr && column->name_ == wanted; });
+    if (source == earlier.end()) return false;
+    references_[set] += static_cast<std::size_t>(earlier.end() - source);
+  }
+  sends_differences_ = lesson.sends_differences;
+  split_ = lesson.split;
+  return true;
+}
+
+ColumnLesson NumberColumn::as_lesson(Earlier earlier) const {
+  ColumnLesson lesson{cells_.records.size(), kLeastUsesOfLesson + name_ / 2 * 5 % kLeastUsesOfLesson,
+                      sends_differences_, split_};
+  for (const std::size_t set : {0, 1}) {
+    if (references_[set] != kNoReference) lesson.references[set] = source_of(references_[set], earlier).name_;
+  }
+  return lesson;
+}
+
+std::size_t NumberColumn::close_cells() const {
+  std::size_t close = 0;
+  for (const std::uint32_t record : cells_.records) close += shape_.close[record];
+  return close;
+}
+
+std::array<std::vector<std::uint32_t>, 2> NumberColumn::places_by_set(bool split) const {
+  const std::size_t count = cells_.records.size();
   std::array<std::vector<std::uint32_t>, 2> places;
-  places[0].resize(records_.size());
+  places[0].resize(count);
   if (!split) {
     std::iota(places[0].begin(), places[0].end(), 0);
     return places;
   }
-  places[1].resize(records_.size());
-  std::array<std::size_t, 2> counts{};
-  for (std::uint32_t place = 0; place < records_.size(); ++place) {
-    const std::size_t set = shape.close[records_[place]];
-    places[set][counts[set]++] = place;
+  places[1].resize(count);
+  std::size_t close = 0;
+  for (std::uint32_t place = 0; place < count; ++place) {
+    places[0][place - close] = places[1][close] = place;
+    close += shape_.close[cells_.records[place]];
   }
-  for (const std::size_t set : {0, 1}) places[set].resize(counts[set]);
+  places[0].resize(count - close);
+  places[1].resize(close);
   return places;
 }
 
-std::array<NumberColumn::Sample, 2> NumberColumn::take_samples(const RowShape& shape) const {
-  std::size_t close = 0;
-  for (const std::uint32_t record : records_) close += shape.close[record];
-  const auto places = places_by_set(shape, std::min(close, records_.size() - close) >= kFewestForACode);
+std::array<NumberColumn::Sample, 2> NumberColumn::take_samples() const {
+  const std::size_t close = close_cells();
+  const auto places = places_by_set(std::min(close, cells_.records.size() - close) >= kFewestForACode);
   std::array<Sample, 2> samples;
   for (const std::size_t set : {0, 1}) {
     const std::size_t all = places[set].size();
@@ -58,31 +105,52 @@ std::array<NumberColumn::Sample, 2> NumberColumn::take_samples(const RowShape& s
   return samples;
 }
 
-Series NumberColumn::residuals(const RowShape& shape, std::span<NumberColumn* const> earlier,
-                               std::span<const std::uint32_t> places, const Series& sent,
+std::vector<std::uint32_t> NumberColumn::cells_before(std::span<const std::uint32_t> places,
+                                                      const NumberColumn& source) const {
+  constexpr std::size_t kRecordsWorthASearch = 16;
+  const std::span<const std::uint32_t> theirs = source.cells_.records;
+  std::vector<std::uint32_t> counts(places.size());
+  if (places.size() * kRecordsWorthASearch < shape_.close.size()) {
+    for (std::size_t at = 0; at < places.size(); ++at) {
+      const std::uint32_t record = cells_.records[places[at]];
+      counts[at] = record < theirs.front() ? 0 : bits::last_not_above(theirs, record) + 1;
+    }
+    return counts;
+  }
+  std::vector<std::uint32_t> by_record(shape_.close.size());
+  for (const std::uint32_t record : theirs) by_record[record] = 1;
+  std::partial_sum(by_record.begin(), by_record.end(), by_record.begin());
+  for (std::size_t at = 0; at < places.size(); ++at) counts[at] = by_record[cells_.records[places[at]]];
+  return counts;
+}
+
+Series NumberColumn::residuals(Earlier earlier, std::span<const std::uint32_t> places, Numbers sent,
                                std::size_t reference, bool& anchored) const {
   Series result(places.size());
-  for (std::size_t at = 0; at < places.size(); ++at) result[at] = sent[places[at]];
-  if (reference == kNoReference) return result;
-  const NumberColumn& source = reference == kOwnLatest ? *this : *earlier[earlier.size() + 1 - reference];
-  const Series& bases = reference == kOwnLatest ? sent : *source.sent_;
-  std::size_t passed = 0;  // How many of the source's cells are decoded before this one.
-  for (std::size_t at = 0; at < places.size(); ++at) {
-    const std::uint32_t record = records_[places[at]];
-    if (reference == kOwnLatest) {
-      passed = places[at];
-    } else {
-      while (passed < source.records_.size() && source.records_[passed] <= record) ++passed;
-    }
-    const bool in_chunk = passed != 0 && shape.in_one_chunk(record, source.records_[passed - 1]);
-    anchored = anchored || !in_chunk;
-    result[at] = wrapping_subtract(result[at], bases[in_chunk ? passed - 1 : 0]);
+  if (reference == kNoReference) {
+    for (std::size_t at = 0; at < places.size(); ++at) result[at] = sent[places[at]];
+    return result;
   }
+  const NumberColumn& source = source_of(reference, earlier);
+  const Numbers bases = reference == kOwnLatest ? sent : source.sent();
+  std::vector<std::uint32_t> counts;
+  if (reference != kOwnLatest) counts = cells_before(places, source);
+  const std::span<const std::uint32_t> passed = reference == kOwnLatest ? places : counts;
+  std::uint32_t all_in_chunk = 1;
+  for (std::size_t at = 0; at < places.size(); ++at) {
+    const auto has_passed = static_cast<std::uint32_t>(passed[at] != 0);
+    const std::uint32_t latest = passed[at] - has_passed;
+    const std::uint32_t in_chunk =
+        has_passed & static_cast<std::uint32_t>(
+                         shape_.in_one_chunk(cells_.records[places[at]], source.cells_.records[latest]));
+    all_in_chunk &= in_chunk;
+    result[at] = wrapping_subtract(sent[places[at]], bases[latest & (0 - in_chunk)]);
+  }
+  anchored = anchored || all_in_chunk == 0;
   return result;
 }
 
-NumberColumn::Choice NumberColumn::best_choice(const RowShape& shape, std::span<NumberColumn* const> earlier,
-                                               const Sample& sample, const Series& sent) const {
+NumberColumn::Choice NumberColumn::best_choice(Earlier earlier, const Sample& sample, Numbers sent) const {
   if (sample.places.empty()) return {};
   std::vector<std::pair<std::size_t, Choice>> trials;
   trials.reserve(kReferencesTried);
@@ -90,7 +158,7 @@ NumberColumn::Choice NumberColumn::best_choice(const RowShape& shape, std::span<
   for (std::size_t reference = 0; reference < references && trials.size() < kReferencesTried; ++reference) {
     if (reference > kOwnLatest && earlier[earlier.size() + 1 - reference] == nullptr) continue;
     bool anchored = false;
-    Choice choice{reference, residuals(shape, earlier, sample.places, sent, reference, anchored)};
+    Choice choice{reference, residuals(earlier, sample.places, sent, reference, anchored)};
     if (reference != kNoReference) choice.bits = kBitsForAReference + 2 * bits::width_of(reference);
     if (anchored)
       choice.bits +=
@@ -107,16 +175,17 @@ NumberColumn::Choice NumberColumn::best_choice(const RowShape& shape, std::span<
       std::ranges::min_element(trials, {}, [](const auto& trial) { return trial.second.bits; })->second);
 }
 
-void NumberColumn::choose(const RowShape& shape, std::span<NumberColumn* const> earlier) {
-  const std::array<Sample, 2> samples = take_samples(shape);
+void NumberColumn::choose(Earlier earlier) {
+  const std::array<Sample, 2> samples = take_samples();
   std::array<Choice, 2> best = {Choice{.bits = INFINITY}};
-  for (const Series* sent : {&values_, &differences_}) {
-    if (sent->empty()) continue;
-    std::array choices = {best_choice(shape, earlier, samples[0], *sent),
-                          best_choice(shape, earlier, samples[1], *sent)};
+  for (const bool differences : {false, true}) {
+    const Numbers numbers = differences ? cells_.differences : cells_.values;
+    if (numbers.empty()) continue;
+    std::array choices = {best_choice(earlier, samples[0], numbers),
+                          best_choice(earlier, samples[1], numbers)};
     if (choices[0].bits + choices[1].bits >= best[0].bits + best[1].bits) continue;
     best = std::move(choices);
-    sent_ = sent;
+    sends_differences_ = differences;
   }
   const std::size_t larger = std::pair(samples[1].places.size(), -samples[1].share) >
                                      std::pair(samples[0].places.size(), -samples[0].share)
@@ -128,7 +197,7 @@ void NumberColumn::choose(const RowShape& shape, std::span<NumberColumn* const> 
   // A second code must save more than it costs, and more than chance would in samples of this size.
   const Sample& smaller = samples[1 - larger];
   bool anchored = false;
-  Series together = residuals(shape, earlier, smaller.places, *sent_, references_[larger], anchored);
+  Series together = residuals(earlier, smaller.places, sent(), references_[larger], anchored);
   together.insert(together.end(), best[larger].residuals.begin(), best[larger].residuals.end());
   const double saving =
       estimate_bits(together, 0) - estimate_bits(best[0].residuals, 0) - estimate_bits(best[1].residuals, 0);
@@ -136,31 +205,31 @@ void NumberColumn::choose(const RowShape& shape, std::span<NumberColumn* const> 
   if (split_) references_[1 - larger] = best[1 - larger].reference;
 }
 
-void NumberColumn::write(const RowShape& shape, std::span<NumberColumn* const> earlier, bool any_split,
-                         bits::BitWriter& code, CodedColumn& cells) const {
-  if (!plain_) code.bits(sent_ == &differences_ ? 1 : 0, 1);
+void NumberColumn::write(Earlier earlier, bool any_split, bits::BitWriter& code,
+                         const CodedCells& cells) const {
+  if (!plain_) code.bits(sends_differences_ ? 1 : 0, 1);
   if (any_split) code.bits(split_ ? 1 : 0, 1);
-  const auto places = places_by_set(shape, split_);
-  std::array<Series, 2> numbers;
-  std::array<std::optional<NumberEncoder>, 2> encoders;
+  const auto places = places_by_set(split_);
+  // The long cells of both sets must be written in one order.
+  std::map<std::uint32_t, bits::BitWriter> long_cells;
   for (std::size_t set = 0; set < (split_ ? 2U : 1U); ++set) {
     const std::size_t reference = references_[set];
     bool anchored = false;
-    numbers[set] = residuals(shape, earlier, places[set], *sent_, reference, anchored);
+    const Series numbers = residuals(earlier, places[set], sent(), reference, anchored);
     if (!plain_) code.golomb(reference);
     if (reference != kNoReference) code.bits(anchored ? 1 : 0, 1);
-    if (anchored)
-      write_wide(
-          code,
-          zigzag((reference == kOwnLatest ? this : earlier[earlier.size() + 1 - reference])->sent_->front()));
-    encoders[set].emplace(numbers[set]).write_short_code(code);
+    if (anchored) write_wide(code, zigzag(source_of(reference, earlier).sent().front()));
+    const NumberEncoder encoder(numbers, lesson_ != nullptr ? &lesson_->codes[set] : nullptr);
+    encoder.write_short_code(code);
+    const std::uint32_t* const place = places[set].data();
+    encoder.put_all([cells, place](std::size_t at, std::uint64_t word,
+                                   unsigned length) { cells.set(place[at], word, length); },
+                    [&](std::size_t at) -> bits::BitWriter& { return long_cells[place[at]]; });
   }
-  cells.reserve(records_.size());
-  const auto add_cell = [&](std::uint64_t word, unsigned length) { cells.add_cell(word, length); };
-  std::array<std::size_t, 2> next{};
-  for (const std::uint32_t record : records_) {
-    const std::size_t set = split_ ? shape.close[record] : 0;
-    if (!encoders[set]->put(cells.out(), numbers[set][next[set]++], add_cell)) cells.end_cell();
+  for (const auto& [place, coded] : long_cells) {
+    cells.long_cells.out().append(coded);
+    cells.long_cells.end_cell();
+    cells.set_long(place);
   }
 }
 

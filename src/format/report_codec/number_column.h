@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "format/report_codec/coded_column.h"
+#include "format/report_codec/lessons.h"
 #include "format/report_codec/number_code.h"
 #include "format/report_codec/row_format.h"
 
@@ -19,29 +20,47 @@ struct RowShape {
   }
 };
 
+/// Where a column leaves its coded cells, among those of the other columns.
+struct CodedCells {
+  /// A word has a cell's bits and their count, or else its column's place and kLong.
+  static constexpr unsigned kLengthBits = 64 - bits::kBitsAtOnce;
+  static constexpr unsigned kLong = (1U << kLengthBits) - 1;
+
+  void set(std::size_t cell, std::uint64_t bits, unsigned length) const {
+    words[turns[cell]] = bits << kLengthBits | length;
+  }
+  /// For one that has been written to `long_cells`.
+  void set_long(std::size_t cell) const { set(cell, column, kLong); }
+
+  std::span<std::uint64_t> words;
+  std::span<const std::uint32_t> turns;  ///< By cell: its place in `words`.
+  std::size_t column;
+  CodedColumn& long_cells;
+};
+
 /// Numbers that some records have, coded with one code for all or with a second for the close records.
 class NumberColumn {
  public:
+  using Numbers = std::span<const std::int64_t>;
+  /// The columns before this one. Those without numbers are null.
+  using Earlier = std::span<const NumberColumn* const>;
   /// A column may have values, their differences from the old values, or both to choose from.
-  void add(std::uint32_t record) { records_.push_back(record); }
-  void add_value(std::int64_t number) { values_.push_back(number); }
-  void add_difference(std::int64_t number) { differences_.push_back(number); }
-  [[nodiscard]] const std::vector<std::uint32_t>& records() const { return records_; }
+  struct Cells {
+    std::span<const std::uint32_t> records;
+    Numbers values;
+    Numbers differences;
+  };
 
-  /// Chooses what to send, and what to take from it. `earlier` has the columns before this one, which have
-  /// chosen. Those without numbers are null.
-  void choose(const RowShape& shape, std::span<NumberColumn* const> earlier);
-  /// The same for values that are coded as they are.
-  void choose_plain(const RowShape& shape) {
-    plain_ = true;
-    choose(shape, {});
-  }
+  /// Chooses what to send, and what to take from it unless it is `plain`. It follows `lesson` while that
+  /// fits, and otherwise renews it. The shape, the cells and the lesson, which may be null, must outlive it.
+  NumberColumn(const RowShape& shape, ColumnName name, Cells cells, bool plain, Earlier earlier,
+               ColumnLesson* lesson);
+
   /// Whether it has chosen a second code.
   [[nodiscard]] bool is_split() const { return split_; }
 
   /// Writes the column's code to `code`, and its numbers to `cells`. `any_split` says whether any column is.
-  void write(const RowShape& shape, std::span<NumberColumn* const> earlier, bool any_split,
-             bits::BitWriter& code, CodedColumn& cells) const;
+  void write(Earlier earlier, bool any_split, bits::BitWriter& code, const CodedCells& cells) const;
 
  private:
   /// Some of the far cells, or of the close ones.
@@ -55,23 +74,34 @@ class NumberColumn {
     double bits = 0;   ///< For all the cells that the sample stands for.
   };
 
+  void choose(Earlier earlier);
+  /// Says whether the lesson fits.
+  bool follow(const ColumnLesson& lesson, Earlier earlier);
+  [[nodiscard]] ColumnLesson as_lesson(Earlier earlier) const;
+
+  [[nodiscard]] Numbers sent() const { return sends_differences_ ? cells_.differences : cells_.values; }
+  [[nodiscard]] const NumberColumn& source_of(std::size_t reference, Earlier earlier) const {
+    return reference == kOwnLatest ? *this : *earlier[earlier.size() + 1 - reference];
+  }
+  [[nodiscard]] std::size_t close_cells() const;
   /// The places of the far cells and of the close ones, or else of all and of none.
-  [[nodiscard]] std::array<std::vector<std::uint32_t>, 2> places_by_set(const RowShape& shape,
-                                                                        bool split) const;
-  [[nodiscard]] std::array<Sample, 2> take_samples(const RowShape& shape) const;
-  [[nodiscard]] Choice best_choice(const RowShape& shape, std::span<NumberColumn* const> earlier,
-                                   const Sample& sample, const Series& sent) const;
+  [[nodiscard]] std::array<std::vector<std::uint32_t>, 2> places_by_set(bool split) const;
+  [[nodiscard]] std::array<Sample, 2> take_samples() const;
+  [[nodiscard]] Choice best_choice(Earlier earlier, const Sample& sample, Numbers sent) const;
+  /// For some of its cells: how many of `source`'s are decoded before each.
+  [[nodiscard]] std::vector<std::uint32_t> cells_before(std::span<const std::uint32_t> places,
+                                                        const NumberColumn& source) const;
   /// What some cells take from `sent`, less their reference. Sets `anchored` if one needs an anchor for that.
-  [[nodiscard]] Series residuals(const RowShape& shape, std::span<NumberColumn* const> earlier,
-                                 std::span<const std::uint32_t> places, const Series& sent,
+  [[nodiscard]] Series residuals(Earlier earlier, std::span<const std::uint32_t> places, Numbers sent,
                                  std::size_t reference, bool& anchored) const;
 
-  std::vector<std::uint32_t> records_;
-  Series values_;
-  Series differences_;
+  const RowShape& shape_;
+  ColumnName name_;
+  Cells cells_;
+  bool plain_;
+  ColumnLesson* lesson_;
 
-  const Series* sent_ = nullptr;
-  bool plain_ = false;
+  bool sends_differences_ = false;
   bool split_ = false;
   std::array<std::size_t, 2> references_{};
 };

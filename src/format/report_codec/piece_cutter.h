@@ -1,18 +1,9 @@
 // Gathers changes into pieces that are each small enough to decode in bounded memory.
 #pragma once
 
-#include "base/record/layout.h"
-#include "base/record/value_view.h"
+#include "format/report_codec/plain_piece.h"
 
 namespace kestrel::report_codec {
-
-struct PlainPiece {
-  Changes changes;
-  std::vector<Value> previous;  ///< For each edit, the value that it may air relative to, if any.
-  RecordId first = UINT32_MAX;
-  RecordId last = 0;
-  GroupSet groups = 0;
-};
 
 /// Takes changes in the order in which they apply, each with the groups that feel it. It never parts the
 /// edits of one record.
@@ -21,43 +12,58 @@ class PieceCutter {
   explicit PieceCutter(std::size_t most_plain_bytes) : most_bytes_(most_plain_bytes) {}
 
   void add(const RangeChange& change, GroupSet groups) {
-    piece_for(record_id(change.page, 0), 2 * kMaxKeyBytes, groups).changes.range_changes.push_back(change);
+    piece_for(record_id(change.page, 0), 2 * kMaxKeyBytes, groups).keys.range_changes.push_back(change);
   }
   void add_removal(RecordId id, GroupSet groups) {
-    piece_for(id, sizeof id, groups).changes.removals.push_back(id);
+    piece_for(id, sizeof id, groups).keys.removals.push_back(id);
   }
   void add(Listing listing, GroupSet groups) {
     std::size_t bytes = 0;
-    for (const Value& value : listing.row) bytes += plain_bytes(value);
-    piece_for(listing.id, bytes, groups).changes.listings.push_back(std::move(listing));
+    for (const Value& value : listing.row) bytes += sizeof(Value) + ValueView::of(value).text().size();
+    piece_for(listing.id, bytes, groups).keys.listings.push_back(std::move(listing));
   }
-  void add(const Edit& edit, const Value& previous, GroupSet groups) {
-    const bool goes_on = !pieces_.empty() && !pieces_.back().changes.edits.empty() &&
-                         pieces_.back().changes.edits.back().id == edit.id;
-    PlainPiece& piece = piece_for(edit.id, plain_bytes(edit.value), groups, goes_on);
-    if (piece.previous.empty()) {
-      piece.previous.reserve(std::min(most_edits_, most_bytes_ / sizeof(Value) + kMaxFields));
-      piece.changes.edits.reserve(piece.previous.capacity());
-    }
-    // Copying a variant takes a call, where this takes a few instructions.
-    Edit& copy = piece.changes.edits.emplace_back();
-    std::tie(copy.id, copy.field, copy.relative) = std::tie(edit.id, edit.field, edit.relative);
-    ValueView::of(edit.value).copy_to(copy.value);
-    ValueView::of(previous).copy_to(piece.previous.emplace_back());
+  /// Takes whole records of `list`, but only the cells whose field has a group in `groups_by_field`.
+  void add(const CellList& list, std::span<const Cell> cells, std::span<const GroupSet> groups_by_field) {
+    const auto is_taken = [&](const Cell& cell) { return groups_by_field[cell.field] != 0; };
+    while (!(cells = {std::ranges::find_if(cells, is_taken), cells.end()}).empty())
+      cells = cells.subspan(fill(piece_for(cells.front().id, 0, 0), list, cells, groups_by_field));
   }
-  /// A hint, which saves the pieces from growing.
-  void expect_edits(std::size_t most) { most_edits_ = most; }
 
   std::vector<PlainPiece> finish() && { return std::move(pieces_); }
 
  private:
-  static std::size_t plain_bytes(const Value& value) {
-    const auto* text = std::get_if<std::string>(&value);
-    return sizeof(Value) + (text != nullptr ? text->size() : 0);
+  /// Returns how many cells it has passed. It copies each, and moves on only for those that are taken, since
+  /// a branch would often be mispredicted.
+  std::size_t fill(PlainPiece& piece, const CellList& list, std::span<const Cell> cells,
+                   std::span<const GroupSet> groups_by_field) {
+    std::vector<Cell>& taken = piece.edits.cells;
+    const std::size_t before = taken.size();
+    taken.resize(before + std::min(cells.size(), most_bytes_ / sizeof(Value) + kMaxFields + 1));
+    Cell* next = taken.data() + before;
+    std::size_t bytes = bytes_;
+    GroupSet groups = 0;
+    std::size_t at = 0;
+    for (; at < cells.size() && (bytes < most_bytes_ || cells[at].id == cells[at - 1].id); ++at) {
+      const GroupSet group = groups_by_field[cells[at].field];
+      *next = cells[at];
+      if (std::max(next->kind, next->old_kind) >= Cell::Kind::kText && group != 0) [[unlikely]] {
+        piece.edits.take_texts(*next, list);
+        bytes += piece.edits.value_of(*next).text().size();
+      }
+      const auto count = static_cast<std::size_t>(group != 0);
+      next += count;
+      bytes += count * sizeof(Value);
+      groups |= group;
+    }
+    taken.resize(static_cast<std::size_t>(next - taken.data()));
+    bytes_ = bytes;
+    piece.last = std::max(piece.last, taken.back().id);
+    piece.groups |= groups;
+    return at;
   }
 
-  PlainPiece& piece_for(RecordId id, std::size_t bytes, GroupSet groups, bool goes_on = false) {
-    if (pieces_.empty() || (bytes_ >= most_bytes_ && !goes_on)) {
+  PlainPiece& piece_for(RecordId id, std::size_t bytes, GroupSet groups) {
+    if (pieces_.empty() || bytes_ >= most_bytes_) {
       pieces_.emplace_back();
       bytes_ = 0;
     }
@@ -70,7 +76,6 @@ class PieceCutter {
   }
 
   std::size_t most_bytes_;
-  std::size_t most_edits_ = 0;
   std::size_t bytes_ = 0;
   std::vector<PlainPiece> pieces_;
 };

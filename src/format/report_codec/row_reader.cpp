@@ -58,6 +58,21 @@ class RowReader {
     read_row<true>(cells);
   }
 
+  /// Reads every record, in place of any call to read().
+  CellList read_all() {
+    constexpr std::size_t kMostReserved = 16'384;
+    CellList list;
+    list.cells.reserve(std::min(list_.count * columns_.size(), kMostReserved));
+    while (next_ < list_.count) {
+      if ((next_ & (records_in_chunk_ - 1)) == 0) enter_chunk(next_ / records_in_chunk_);
+      read_row<true>(list);
+    }
+    if (columns_.front().field == kKeyField && std::ranges::count(list.cells, kKeyField, &Cell::field) > 0)
+      throw FormatError("an edit changes a key");
+    finish();
+    return list;
+  }
+
   /// Call in place of reading any record.
   ChunkBounds bounds() && {
     ChunkBounds found{codes_start_, codes_end_, {chunk_start_}, 1 + masks_.size() + columns_.size()};
@@ -144,7 +159,7 @@ class RowReader {
   }
 
   template <bool Wanted>
-  void read_row(std::vector<Edit>& cells) {
+  void read_row(auto& cells) {
     const RecordId* const id = &list_.ids[next_];
     const std::size_t set = is_close(id, next_++ - first_in_chunk_, divide_) ? 1 : 0;
     BitReader in = rows_;
@@ -161,15 +176,15 @@ class RowReader {
       for (std::uint64_t rest = present[mask]; rest != 0; rest &= rest - 1, ++count) {
         const std::size_t place = mask * kColumnsPerMask + std::countr_zero(rest);
         const Column& column = columns_[place];
-        Edit* const cell = Wanted ? &add_cell(cells, *id, column, count == 0) : nullptr;
+        auto* const cell = Wanted ? &add_cell(cells, *id, column, count == 0) : nullptr;
         if (column.has_numbers) [[likely]] {
           const Code& code = column.codes[set];
           const std::int64_t number = latest[1 + place] =
               wrapping_add(latest[code.base], code.numbers.get(in));
-          if (Wanted) cell->value.emplace<std::int64_t>(number);
+          if (Wanted) set_number(*cell, column, number);
         } else {
           rows_ = in;
-          Wanted ? read_text(column, cell->value) : skip_text(column);
+          Wanted ? read_text(column, *cell, cells) : skip_text(column);
           in = rows_;
         }
       }
@@ -185,6 +200,26 @@ class RowReader {
     if (column.words != nullptr) value = read_words(*column.words, rows_, allowance_);
   }
 
+  void read_text(const Column& column, Edit& cell, std::vector<Edit>& /*cells*/) {
+    read_text(column, cell.value);
+  }
+
+  void read_text(const Column& column, Cell& cell, CellList& list) {
+    Value value;
+    read_text(column, value);
+    list.set_value(cell, ValueView::of(value));
+    if (column.relative) cell.kind = Cell::Kind::kMask;
+  }
+
+  static void set_number(Edit& cell, const Column& /*column*/, std::int64_t number) {
+    cell.value.emplace<std::int64_t>(number);
+  }
+
+  static void set_number(Cell& cell, const Column& column, std::int64_t number) {
+    cell.kind = column.relative ? Cell::Kind::kDifference : Cell::Kind::kNumber;
+    cell.value = number;
+  }
+
   void skip_text(const Column& column) {
     if (column.texts != nullptr) column.texts->get(rows_, allowance_);
     if (column.text_masks != nullptr) column.text_masks->skip(rows_);
@@ -197,6 +232,14 @@ class RowReader {
     cell.id = id;
     cell.field = column.field;
     cell.relative = column.relative;
+    return cell;
+  }
+
+  static Cell& add_cell(CellList& list, RecordId id, const Column& column, bool is_first) {
+    if (!is_first && list.cells.back().field == column.field) throw FormatError("a record repeats a field");
+    Cell& cell = list.cells.emplace_back();
+    cell.id = id;
+    cell.field = column.field;
     return cell;
   }
 
@@ -239,6 +282,15 @@ void read_rows(const Schema& schema, ByteView bytes, std::size_t records_in_chun
   RowReader reader(in, schema, list, records_in_chunk, allowance, memory);
   for (const std::uint32_t record : list.picked) reader.read(record, cells);
   if (list.picked.back() + 1 == list.count) reader.finish();
+}
+
+CellList read_all_edits(const Schema& schema, ByteView bytes) {
+  std::array<std::byte, kUsualRoomBytes> usual_room;  // NOLINT(*-member-init): as above
+  std::pmr::monotonic_buffer_resource memory(usual_room.data(), usual_room.size());
+  BitReader in(bytes);
+  Allowance allowance(bytes.size());
+  const IdList list = read_ids(in, {}, allowance, memory);
+  return RowReader(in, schema, list, kEditsInChunk, allowance, memory).read_all();
 }
 
 Bytes cut_rows(const Schema& schema, ByteView bytes, const ChunkTest& needs) {

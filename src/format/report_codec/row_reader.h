@@ -1,7 +1,7 @@
 // Reads the records that a filter picks, and decodes only the chunks that hold them.
 #pragma once
 
-#include "base/record/changes.h"
+#include "base/record/cells.h"
 #include "base/record/schema.h"
 #include "format/report_codec/id_filter.h"
 
@@ -11,6 +11,9 @@ namespace kestrel::report_codec {
 /// schema's types. Throws FormatError, though a filter may pass over damage.
 void read_rows(const Schema& schema, ByteView bytes, std::size_t records_in_chunk, const RecordFilter& filter,
                std::vector<Edit>& cells);
+
+/// The same for every record of coded edits, which may not change a key.
+CellList read_all_edits(const Schema& schema, ByteView bytes);
 
 /// Coded edits without the chunks that are not needed, or no bytes if none is. Throws FormatError.
 Bytes cut_rows(const Schema& schema, ByteView bytes, const ChunkTest& needs);

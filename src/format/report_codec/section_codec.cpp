@@ -1,6 +1,7 @@
 #include "format/report_codec/section_codec.h"
 
 #include "base/record/assert.h"
+#include "format/report_codec/flat_report.h"
 #include "format/report_codec/piece_cutter.h"
 #include "format/report_codec/section_joiner.h"
 
@@ -21,34 +22,31 @@ constexpr std::size_t kUsualBytesInRecord = 8;
 class SectionCutter {
  public:
   SectionCutter(const Layout& layout, Section section)
-      : layout_(layout), section_(section), groups_(groups_of(section) & layout.all_groups()) {}
+      : section_(section), groups_(groups_of(section) & layout.all_groups()) {
+    for (std::size_t field = 0; field < layout.field_count(); ++field)
+      own_groups_.push_back(groups_ & only(layout.group_of(static_cast<FieldIndex>(field))));
+  }
 
-  std::vector<PlainPiece> cut(const Changes& changes, std::span<const Value> previous) && {
-    cutter_.expect_edits(changes.edits.size());
+  std::vector<PlainPiece> cut(const Changes& changes, const CellList& edits) && {
     for (const RangeChange& change : changes.range_changes) cutter_.add(change, reshaped());
     add_removals(changes);
-    if (section_ == kFirstSection) {
-      for (const Listing& listing : changes.listings) add_listing(listing);
-    }
-    std::span<const Listing> as_edits =
-        section_ == kFirstSection ? std::span<const Listing>() : changes.listings;
-    for (std::span<const Edit> edits = changes.edits; !edits.empty() || !as_edits.empty();) {
-      if (edits.empty() || (!as_edits.empty() && as_edits.front().id < edits.front().id)) {
-        add_as_edits(as_edits.front());
-        as_edits = as_edits.subspan(1);
-      } else {
-        const Value* replaced = &previous[changes.edits.size() - edits.size()];
-        add_edits(take_record(edits), replaced);
+    std::span<const Cell> rest = edits.cells;
+    for (const Listing& listing : changes.listings) {
+      if (section_ == kFirstSection) {
+        add_listing(listing);
+        continue;
       }
+      const auto after = std::ranges::upper_bound(rest, listing.id, {}, &Cell::id);
+      cutter_.add(edits, {rest.begin(), after}, own_groups_);
+      rest = {after, rest.end()};
+      add_as_edits(listing);
     }
+    cutter_.add(edits, rest, own_groups_);
     return std::move(cutter_).finish();
   }
 
  private:
   [[nodiscard]] GroupSet reshaped() const { return groups_ | only(kKeyGroup); }
-  [[nodiscard]] GroupSet own_group(std::size_t field) const {
-    return groups_ & only(layout_.group_of(static_cast<FieldIndex>(field)));
-  }
 
   void add_removals(const Changes& changes) {
     std::vector<RecordId> emptied = changes.removals;
@@ -63,7 +61,7 @@ class SectionCutter {
   void add_listing(const Listing& listing) {
     Row row;
     for (std::size_t field = 0; field < listing.row.size(); ++field) {
-      if (own_group(field) == 0) continue;
+      if (own_groups_[field] == 0) continue;
       row.resize(field);
       row.push_back(listing.row[field]);
     }
@@ -71,30 +69,18 @@ class SectionCutter {
   }
 
   void add_as_edits(const Listing& listing) {
+    CellList list;
+    list.cells.reserve(listing.row.size());
     for (std::size_t field = 0; field < listing.row.size(); ++field) {
-      if (own_group(field) == 0 || !has_value(listing.row[field])) continue;
-      cutter_.add({listing.id, static_cast<FieldIndex>(field), false, listing.row[field]}, {},
-                  own_group(field));
+      if (own_groups_[field] != 0 && has_value(listing.row[field]))
+        list.add(listing.id, static_cast<FieldIndex>(field), ValueView::of(listing.row[field]));
     }
+    cutter_.add(list, list.cells, own_groups_);
   }
 
-  void add_edits(std::span<const Edit> record, const Value* previous) {
-    for (std::size_t at = 0; at < record.size(); ++at) {
-      const GroupSet group = own_group(record[at].field);
-      if (group == 0) continue;
-      if (record[at].relative) {
-        Edit edit{record[at].id, record[at].field, false, previous[at]};
-        record[at].apply_to(edit.value);
-        cutter_.add(edit, previous[at], group);
-      } else {
-        cutter_.add(record[at], previous[at], group);
-      }
-    }
-  }
-
-  const Layout& layout_;
   Section section_;
   GroupSet groups_;
+  std::vector<GroupSet> own_groups_;  ///< By field: its group, if that is in this section.
   PieceCutter cutter_{kMostPlainBytesInPiece};
 };
 
@@ -105,24 +91,40 @@ void write_piece(Writer& out, const Piece& piece) {
   out.sized(piece.coded);
 }
 
-/// Each section's pieces, end to end.
-BySection<Bytes> encode_pieces(const Schema& schema, const Layout& layout, const Changes& changes,
-                               std::span<const Value> previous, const ForEach& for_each, const Forms& forms) {
+/// Makes every edit absolute.
+CellList as_cells(const Changes& changes, std::span<const Value> previous) {
   KESTREL_ASSERT(previous.size() == changes.edits.size());
-  const std::size_t records = changes.edits.size() / kUsualEditsInRecord + changes.listings.size();
+  CellList list(changes.edits, previous);
+  for (std::size_t at = 0; at < previous.size(); ++at) {
+    if (!changes.edits[at].relative) continue;
+    Value value = previous[at];
+    changes.edits[at].apply_to(value);
+    list.set_value(list.cells[at], ValueView::of(value));
+  }
+  return list;
+}
+
+/// Each section's pieces, end to end.
+BySection<Bytes> encode_pieces(const Schema& schema, const Layout& layout, const Changes& keys,
+                               const CellList& edits, const ForEach& for_each, const Forms& forms,
+                               ReportLessons* lessons) {
+  const std::size_t records = edits.cells.size() / kUsualEditsInRecord + keys.listings.size();
   BySection<std::vector<PlainPiece>> pieces;
   share_out(for_each, records, kSections.size(), [&](std::size_t index) {
-    pieces[index] = SectionCutter(layout, kSections[index]).cut(changes, previous);
+    pieces[index] = SectionCutter(layout, kSections[index]).cut(keys, edits);
   });
-  std::vector<PlainPiece*> all;
-  for (std::vector<PlainPiece>& section : pieces) {
-    for (PlainPiece& piece : section) all.push_back(&piece);
+  std::vector<std::pair<PlainPiece*, PieceLessons*>> all;
+  for (const Section section : kSections) {
+    const std::size_t count = pieces[section].size();
+    if (lessons != nullptr && (*lessons)[section].size() < count) (*lessons)[section].resize(count);
+    for (std::size_t at = 0; at < count; ++at)
+      all.emplace_back(&pieces[section][at], lessons != nullptr ? &(*lessons)[section][at] : nullptr);
   }
   std::vector<Bytes> coded(all.size());
   share_out(for_each, records, all.size(), [&](std::size_t index) {
-    PlainPiece& piece = *all[index];
-    make_reversible(layout, forms, piece.changes.edits, piece.previous);
-    coded[index] = encode_changes(schema, piece.changes, piece.previous, for_each);
+    const auto [piece, own_lessons] = all[index];
+    make_reversible(layout, forms, piece->edits);
+    coded[index] = encode_piece(schema, piece->keys, piece->edits, for_each, own_lessons);
   });
 
   BySection<Bytes> bodies;
@@ -179,8 +181,15 @@ BySection<Bytes> write_sections(const Commit& commit, const auto& pieces) {
 
 Bytes encode_report(const Schema& schema, const Changes& changes, std::span<const Value> previous,
                     const ForEach& for_each, const Forms& forms) {
-  if (changes == Changes()) return {};
-  const BySection<Bytes> pieces = encode_pieces(schema, Layout(schema), changes, previous, for_each, forms);
+  return encode_cells(schema, changes, as_cells(changes, previous), for_each, forms);
+}
+
+Bytes encode_cells(const Schema& schema, const Changes& keys, const CellList& edits, const ForEach& for_each,
+                   const Forms& forms, ReportLessons* lessons) {
+  if (keys.range_changes.empty() && keys.removals.empty() && keys.listings.empty() && edits.cells.empty())
+    return {};
+  const BySection<Bytes> pieces =
+      encode_pieces(schema, Layout(schema), keys, edits, for_each, forms, lessons);
   Bytes report;
   Writer out(report);
   out.fixed(kInSections);
@@ -191,12 +200,23 @@ Bytes encode_report(const Schema& schema, const Changes& changes, std::span<cons
 }
 
 void decode_report(const Schema& schema, ByteView report, Changes& changes, const ForEach& for_each) {
+  FlatChanges flat;
+  decode_report(schema, report, flat, for_each);
+  changes = flat.as_changes();
+}
+
+void decode_report(const Schema& schema, ByteView report, FlatChanges& changes, const ForEach& for_each) {
   const std::optional<LoggedReport> logged = read_logged(report);
-  if (!logged) return decode_changes(schema, report, changes);
+  if (!logged) {
+    Changes plain;
+    decode_changes(schema, report, plain);
+    changes = FlatChanges(plain);
+    return;
+  }
   if (logged->coding > kCoding)
     throw NewerFormat("a logged report is in a later coding than this release reads");
-  BySection<std::vector<Changes>> pieces;
-  std::vector<std::pair<ByteView, Changes*>> tasks;
+  BySection<std::vector<PlainPiece>> pieces;
+  std::vector<std::pair<ByteView, PlainPiece*>> tasks;
   for (const Section section : kSections) {
     std::vector<ByteView> coded;
     for (Reader in(logged->pieces[section]); !in.done();) coded.push_back(read_piece(in).coded);
@@ -204,7 +224,7 @@ void decode_report(const Schema& schema, ByteView report, Changes& changes, cons
     for (std::size_t at = 0; at < coded.size(); ++at) tasks.emplace_back(coded[at], &pieces[section][at]);
   }
   share_out(for_each, report.size() / kUsualBytesInRecord, tasks.size(),
-            [&](std::size_t task) { decode_changes(schema, tasks[task].first, *tasks[task].second); });
+            [&](std::size_t task) { *tasks[task].second = decode_piece(schema, tasks[task].first); });
   join_sections(std::move(pieces), changes, for_each);
 }
 
@@ -212,7 +232,8 @@ BySection<Bytes> encode_sections(const Schema& schema, const Layout& layout, con
                                  const Changes& changes, const Replaced& replaced, const ForEach& for_each) {
   std::optional<BySection<Bytes>> copied = commit.changes.empty() ? std::nullopt : copy_sections(commit);
   if (copied) return *std::move(copied);
-  return write_sections(commit, encode_pieces(schema, layout, changes, replaced.edited, for_each, {}));
+  return write_sections(commit, encode_pieces(schema, layout, changes, as_cells(changes, replaced.edited),
+                                              for_each, {}, nullptr));
 }
 
 std::optional<BySection<Bytes>> copy_sections(const Commit& commit) {

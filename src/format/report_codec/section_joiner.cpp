@@ -6,135 +6,155 @@ namespace kestrel::report_codec {
 namespace {
 
 template <typename Item>
-std::vector<Item> gather(std::vector<Changes>& pieces, std::vector<Item> Changes::*member) {
-  if (pieces.size() == 1) return std::move(pieces.front().*member);
+std::vector<Item> gather(std::vector<PlainPiece>& pieces, std::vector<Item> Changes::*member) {
+  if (pieces.size() == 1) return std::move(pieces.front().keys.*member);
   std::vector<Item> all;
-  for (Changes& piece : pieces) std::ranges::move(piece.*member, std::back_inserter(all));
+  for (PlainPiece& piece : pieces) std::ranges::move(piece.keys.*member, std::back_inserter(all));
   return all;
+}
+
+void require_in_order(bool holds) {
+  if (!holds) throw FormatError("a report's pieces are out of order");
 }
 
 template <typename Items, typename Order>
 void require_ascending(const Items& items, Order order) {
-  if (std::ranges::adjacent_find(items, std::ranges::greater_equal(), order) != items.end())
-    throw FormatError("a report's pieces are out of order");
+  require_in_order(std::ranges::adjacent_find(items, std::ranges::greater_equal(), order) == items.end());
 }
 
-std::pair<RecordId, FieldIndex> place_of(const Edit& edit) { return {edit.id, edit.field}; }
-
 /// Moves the edits that stand for the rest of a listing into its row.
-void complete_listings(std::vector<Listing>& listings, std::vector<Edit>& edits) {
-  if (edits.empty()) return;
+void complete_listings(std::vector<Listing>& listings, CellList& edits) {
+  std::vector<Cell>& cells = edits.cells;
+  if (cells.empty()) return;
   bool moved = false;
-  for (auto listing = std::ranges::lower_bound(listings, edits.front().id, {}, &Listing::id);
-       listing != listings.end() && listing->id <= edits.back().id; ++listing) {
-    for (Edit& edit : std::ranges::equal_range(edits, listing->id, {}, &Edit::id)) {
-      if (edit.relative) throw FormatError("a listing has a difference");
-      if (listing->row.size() <= edit.field) listing->row.resize(edit.field + 1U);
-      listing->row[std::exchange(edit.field, kEveryField)] = std::move(edit.value);
+  for (auto listing = std::ranges::lower_bound(listings, cells.front().id, {}, &Listing::id);
+       listing != listings.end() && listing->id <= cells.back().id; ++listing) {
+    for (Cell& cell : std::ranges::equal_range(cells, listing->id, {}, &Cell::id)) {
+      if (cell.is_relative()) throw FormatError("a listing has a difference");
+      if (listing->row.size() <= cell.field) listing->row.resize(cell.field + 1U);
+      edits.value_of(cell).copy_to(listing->row[std::exchange(cell.field, kEveryField)] = {});
       moved = true;
     }
   }
-  if (moved) std::erase_if(edits, [](const Edit& edit) { return edit.field == kEveryField; });
+  if (moved) std::erase_if(cells, [](const Cell& cell) { return cell.field == kEveryField; });
 }
 
 /// Consecutive edits of one section, which may lie in several pieces.
 class EditRun {
  public:
+  struct Part {
+    const CellList* list = nullptr;
+    const Cell* next = nullptr;
+    const Cell* end = nullptr;
+  };
+
   /// Those from the id `first` up to `end`.
-  EditRun(std::vector<Changes>& pieces, std::uint64_t first, std::uint64_t end) {
-    for (Changes& piece : pieces) {
-      if (piece.edits.empty() || piece.edits.back().id < first || piece.edits.front().id >= end) continue;
+  EditRun(const std::vector<PlainPiece>& pieces, std::uint64_t first, std::uint64_t end) {
+    for (const PlainPiece& piece : pieces) {
+      const std::vector<Cell>& cells = piece.edits.cells;
+      if (cells.empty() || cells.back().id < first || cells.front().id >= end) continue;
       const auto at = [&](std::uint64_t id) {
-        return std::ranges::lower_bound(piece.edits, id, {}, &Edit::id);
+        return std::to_address(std::ranges::lower_bound(cells, id, {}, &Cell::id));
       };
-      if (at(first) != at(end)) size_ += spans_.emplace_back(at(first), at(end)).size();
+      const Part& part = parts_.emplace_back(Part{&piece.edits, at(first), at(end)});
+      size_ += static_cast<std::size_t>(part.end - part.next);
     }
-    std::ranges::reverse(spans_);
+    std::ranges::reverse(parts_);
   }
 
   [[nodiscard]] std::size_t size() const { return size_; }
-  [[nodiscard]] const Edit& front() const { return spans_.back().front(); }
-  Edit&& take() {
-    Edit& edit = spans_.back().front();
-    spans_.back() = spans_.back().subspan(1);
-    if (spans_.back().empty()) spans_.pop_back();
-    --size_;
-    return std::move(edit);
+  /// The first that has cells left, if any has.
+  Part* part() {
+    while (!parts_.empty() && parts_.back().next == parts_.back().end) parts_.pop_back();
+    return parts_.empty() ? nullptr : &parts_.back();
   }
 
  private:
-  std::vector<std::span<Edit>> spans_;  ///< The last comes first.
+  std::vector<Part> parts_;  ///< The last comes first.
   std::size_t size_ = 0;
 };
 
-/// The id with which each piece's edits begin.
-std::vector<std::uint64_t> starts_of(const std::vector<Changes>& pieces) {
+/// Merges until either part ends, with no branch on which comes next. Returns the end of what it wrote.
+Cell* merge_parts(EditRun::Part& first, EditRun::Part& other, CellList& merged, Cell* out) {
+  const Cell* left = first.next;
+  const Cell* right = other.next;
+  for (; left != first.end && right != other.end; ++out) {
+    require_in_order(left->order() != right->order());
+    const auto from_other = static_cast<std::size_t>(right->order() < left->order());
+    *out = *std::array{left, right}[from_other];
+    left += 1 - from_other;
+    right += from_other;
+    if (out->has_text()) [[unlikely]]
+      merged.take_texts(*out, *(from_other != 0 ? other : first).list);
+  }
+  first.next = left;
+  other.next = right;
+  return out;
+}
+
+void merge_runs(EditRun first, EditRun other, CellList& merged) {
+  const std::size_t count = first.size() + other.size();
+  // What a far larger version has left is given up.
+  if (merged.cells.capacity() > 4 * count + 4096 || merged.characters.capacity() > 4096) merged = {};
+  merged.characters.clear();
+  merged.cells.resize(count);
+  Cell* out = merged.cells.data();
+  while (first.part() != nullptr && other.part() != nullptr)
+    out = merge_parts(*first.part(), *other.part(), merged, out);
+  for (EditRun* rest : {&first, &other}) {
+    for (EditRun::Part* part = nullptr; (part = rest->part()) != nullptr; part->next = part->end) {
+      for (const Cell& cell : std::span(part->next, part->end)) merged.take_texts(*out++ = cell, *part->list);
+    }
+  }
+}
+
+/// The first id of each page in which a piece's edits begin.
+std::vector<std::uint64_t> starts_of(const std::vector<PlainPiece>& pieces) {
   std::vector<std::uint64_t> starts;
-  const Edit* last = nullptr;
-  for (const Changes& piece : pieces) {
-    if (piece.edits.empty()) continue;
-    if (last != nullptr)
-      require_ascending(std::array{place_of(*last), place_of(piece.edits.front())}, std::identity());
-    starts.push_back(piece.edits.front().id);
-    last = &piece.edits.back();
+  const Cell* last = nullptr;
+  for (const PlainPiece& piece : pieces) {
+    const std::vector<Cell>& cells = piece.edits.cells;
+    if (cells.empty()) continue;
+    require_in_order(last == nullptr || last->order() < cells.front().order());
+    const RecordId start = record_id(page_of(cells.front().id), 0);
+    if (starts.empty() || start != starts.back()) starts.push_back(start);
+    last = &cells.back();
   }
   return starts;
 }
 
-void merge_edits(BySection<std::vector<Changes>>& pieces, std::vector<Edit>& merged,
+void merge_edits(const BySection<std::vector<PlainPiece>>& pieces, std::vector<CellList>& runs,
                  const ForEach& for_each) {
   std::vector<std::uint64_t> bounds =
-      std::ranges::max({starts_of(pieces[kFirstSection]), starts_of(pieces[kOtherSection]), {0}}, {},
+      std::ranges::max({starts_of(pieces[kFirstSection]), starts_of(pieces[kOtherSection])}, {},
                        &std::vector<std::uint64_t>::size);
+  runs.resize(bounds.size());
+  if (runs.empty()) return;
   bounds.front() = 0;
   bounds.push_back(UINT64_MAX);
-  struct Share {
-    EditRun first;
-    EditRun other;
-    std::size_t at;
-  };
-  std::vector<Share> shares;
   std::size_t count = 0;
-  for (std::size_t end = 1; end < bounds.size(); ++end) {
-    shares.push_back({{pieces[kFirstSection], bounds[end - 1], bounds[end]},
-                      {pieces[kOtherSection], bounds[end - 1], bounds[end]},
-                      count});
-    count += shares.back().first.size() + shares.back().other.size();
+  for (const std::vector<PlainPiece>& section : pieces) {
+    for (const PlainPiece& piece : section) count += piece.edits.cells.size();
   }
-  merged.resize(count);
-  share_out(for_each, count / kUsualEditsInRecord, shares.size(), [&](std::size_t index) {
-    auto [first, other, at] = shares[index];
-    while (first.size() + other.size() > 0) {
-      const bool from_first =
-          other.size() == 0 || (first.size() > 0 && place_of(first.front()) < place_of(other.front()));
-      merged[at++] = (from_first ? first : other).take();
-    }
-    require_ascending(std::span(merged).first(at).subspan(shares[index].at), place_of);
+  share_out(for_each, count / kUsualEditsInRecord, runs.size(), [&](std::size_t at) {
+    merge_runs({pieces[kFirstSection], bounds[at], bounds[at + 1]},
+               {pieces[kOtherSection], bounds[at], bounds[at + 1]}, runs[at]);
   });
 }
 
 }  // namespace
 
-void join_sections(BySection<std::vector<Changes>> pieces, Changes& changes, const ForEach& for_each) {
+void join_sections(BySection<std::vector<PlainPiece>> pieces, FlatChanges& changes, const ForEach& for_each) {
   // The other section only repeats the range changes and the removals.
-  changes.range_changes = gather(pieces[kFirstSection], &Changes::range_changes);
-  changes.removals = gather(pieces[kFirstSection], &Changes::removals);
-  changes.listings = gather(pieces[kFirstSection], &Changes::listings);
-  require_ascending(changes.range_changes, &RangeChange::page);
-  require_ascending(changes.removals, std::identity());
-  require_ascending(changes.listings, &Listing::id);
-
-  std::vector<std::vector<Edit>*> all;
-  std::size_t records = 0;
-  for (const Section section : kSections) {
-    for (Changes& piece : pieces[section])
-      records += all.emplace_back(&piece.edits)->size() / kUsualEditsInRecord;
-  }
-  share_out(for_each, records, all.size(),
-            [&](std::size_t piece) { require_ascending(*all[piece], place_of); });
-  for (Changes& piece : pieces[kOtherSection]) complete_listings(changes.listings, piece.edits);
-  merge_edits(pieces, changes.edits, for_each);
-  share_out(for_each, records, all.size(), [&](std::size_t piece) { all[piece]->clear(); });
+  changes.keys = {gather(pieces[kFirstSection], &Changes::range_changes),
+                  gather(pieces[kFirstSection], &Changes::removals),
+                  gather(pieces[kFirstSection], &Changes::listings)};
+  changes.removed.clear();
+  require_ascending(changes.keys.range_changes, &RangeChange::page);
+  require_ascending(changes.keys.removals, std::identity());
+  require_ascending(changes.keys.listings, &Listing::id);
+  for (PlainPiece& piece : pieces[kOtherSection]) complete_listings(changes.keys.listings, piece.edits);
+  merge_edits(pieces, changes.runs, for_each);
 }
 
 }  // namespace kestrel::report_codec
