@@ -129,7 +129,7 @@ void run(const Options& options) {
         updater.batches_until(state.store().schema(), std::min(due, from_seconds(options.seconds)));
     forwarding.time([&] { sequencer.add(forwarded(std::move(batches), ticket), {}); });
     sequencer.reuse(state.take_spent_changes());
-    admission.loads = state.state().loads();
+    admission.loads = state.loads();
     sequencer::Proposal proposal;
     proposing.time([&] { proposal = sequencer.proposal(state.store(), state.retries(), admission, {}); });
     sequencer::Entry entry;
