@@ -189,11 +189,11 @@ void Exchange::committed(ByteView bytes) {
     listeners_[channel].delivery.committed(entry.commit.version, bytes.size(), batches);
   history.commit(batches, entry.commit.time, now_);
   history.note_reading(entry.commit.reading());
-  state_.value().apply(entry, [&](std::span<const Changes> changes, const auto& write) {
+  state_.value().apply(entry, [&](std::span<const FlatChanges> changes, const auto& write) {
     write();
     for (const ChannelIndex channel : channels()) {
-      cycles_.committed({lineage(), channel}, history.schema(), changes[channel], now_);
-      for (const auto& [id, row] : changes[channel].listings) {
+      cycles_.committed({lineage(), channel}, history.schema(), changes[channel].as_changes(), now_);
+      for (const auto& [id, row] : changes[channel].keys.listings) {
         const auto& key = std::get<std::string>(row[kKeyField]);
         if (history.channel_of(key, history.head()) == channel) history.place(key, id);
       }

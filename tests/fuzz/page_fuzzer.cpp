@@ -32,7 +32,9 @@ std::vector<Bytes> seeds() {
   std::vector<Bytes> inputs;
   for (const PageNumber number : {0, 1}) {
     ColumnRefs columns;
-    for (const auto& column : store.peek(number)->columns) columns.push_back(column.get());
+    store::ColumnPool pool;
+    for (std::size_t field = 0; field < store.schema().fields.size(); ++field)
+      columns.push_back(pool.column_of(*store.peek(number), field));
     for (const page_training::DecodeBudget budget :
          {page_training::DecodeBudget::kInstant, page_training::DecodeBudget::kRelaxed}) {
       const auto codec = page_training::train_page_codec(store.schema().fields, {columns}, budget, 4000);

@@ -67,7 +67,7 @@ std::vector<Bytes> seeds() {
         replaced);
     for (const Section section : kSections) add(section, bodies[section]);
     for (GroupIndex group = 0;
-         const auto& undo : report_codec::undo_of(layout, changes, replaced, layout.all_groups())) {
+         const auto& undo : report_codec::undo_of(layout, {changes, replaced}, layout.all_groups())) {
       for (const Bytes& part : report_codec::encode_undo(store.schema(), group, undo))
         add(kSections.size() + group, part);
       ++group;

@@ -21,6 +21,7 @@ constexpr std::size_t kTimedPortfolios = 21;
 constexpr std::size_t kSweptBytes = 64'000'000;
 
 struct GroupPages {
+  store::ColumnPool pool;
   std::vector<ColumnRefs> training;
   std::vector<ColumnRefs> held_out;
   ColumnRefs training_keys;
@@ -28,9 +29,7 @@ struct GroupPages {
   double held_out_rows = 0;
 };
 
-double rows_of(const store::Page& page) {
-  return static_cast<double>(std::ranges::count(page.columns[kKeyField]->present, 1));
-}
+double rows_of(const store::Page& page) { return static_cast<double>(page.record_count()); }
 
 GroupPages divide_pages(const store::Store& store, GroupIndex group) {
   GroupPages pages;
@@ -40,9 +39,9 @@ GroupPages divide_pages(const store::Store& store, GroupIndex group) {
     const store::Page* page = store.peek(number);
     if (page == nullptr) continue;
     const bool trains = number % stride == 1;
-    ColumnRefs& columns = (trains ? pages.training : pages.held_out).emplace_back();
-    for (const FieldIndex field : store.schema().groups[group]) columns.push_back(page->columns[field].get());
-    (trains ? pages.training_keys : pages.held_out_keys).push_back(page->keys());
+    (trains ? pages.training : pages.held_out)
+        .push_back(pages.pool.columns_of(*page, store.schema().groups[group]));
+    (trains ? pages.training_keys : pages.held_out_keys).push_back(pages.pool.keys_of(*page));
     if (!trains) pages.held_out_rows += rows_of(*page);
   }
   return pages;

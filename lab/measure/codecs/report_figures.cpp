@@ -42,9 +42,9 @@ struct Tally {
     shortest_bytes += static_cast<double>(encode({.shortest = true}).size());
     const Replaced replaced = store.apply(decoded);
     const Layout layout(schema);
-    old_bytes += coded_bytes(schema, report_codec::undo_of(layout, decoded, replaced, layout.all_groups()));
+    old_bytes += coded_bytes(schema, report_codec::undo_of(layout, {decoded, replaced}, layout.all_groups()));
     implied_bytes +=
-        coded_bytes(schema, report_codec::undo_of(layout, decoded, replaced, layout.all_groups(), true));
+        coded_bytes(schema, report_codec::undo_of(layout, {decoded, replaced}, layout.all_groups(), true));
   }
 
   double bytes = 0;

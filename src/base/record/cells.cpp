@@ -8,15 +8,15 @@ inline namespace record {
 CellList::CellList(std::span<const Edit> edits, std::span<const Value> previous) {
   cells.reserve(edits.size());
   for (const Edit& edit : edits) {
-    Cell& cell = add(edit.id, edit.field, ValueView::of(edit.value));
+    EditCell& cell = add(edit.id, edit.field, ValueView::of(edit.value));
     if (cells.size() <= previous.size()) set_old(cell, ValueView::of(previous[cells.size() - 1]));
     if (!edit.relative) continue;
-    if (cell.kind == Cell::Kind::kNothing) throw FormatError("a relative edit has no value");
-    cell.kind = cell.has_text() ? Cell::Kind::kMask : Cell::Kind::kDifference;
+    if (cell.kind == EditCell::Kind::kNothing) throw FormatError("a relative edit has no value");
+    cell.kind = cell.has_text() ? EditCell::Kind::kMask : EditCell::Kind::kDifference;
   }
 }
 
-Edit CellList::edit_of(const Cell& cell) const {
+Edit CellList::edit_of(const EditCell& cell) const {
   Edit edit{cell.id, cell.field, cell.is_relative()};
   value_of(cell).copy_to(edit.value);
   return edit;
@@ -45,7 +45,7 @@ Changes FlatChanges::as_changes() const {
   Changes changes = keys;
   changes.edits.reserve(cell_count());
   for (const CellList& run : runs) {
-    for (const Cell& cell : run.cells) changes.edits.push_back(run.edit_of(cell));
+    for (const EditCell& cell : run.cells) changes.edits.push_back(run.edit_of(cell));
   }
   return changes;
 }
@@ -54,7 +54,7 @@ Replaced FlatChanges::replaced() const {
   Replaced replaced{removed};
   replaced.edited.reserve(cell_count());
   for (const CellList& run : runs) {
-    for (const Cell& cell : run.cells) run.old_of(cell).copy_to(replaced.edited.emplace_back());
+    for (const EditCell& cell : run.cells) run.old_of(cell).copy_to(replaced.edited.emplace_back());
   }
   return replaced;
 }

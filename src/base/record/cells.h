@@ -16,7 +16,7 @@ inline namespace record {
 }
 
 /// An Edit and the value that it replaces, in three words. Its texts lie in its CellList.
-struct Cell {
+struct EditCell {
   enum class Kind : std::uint8_t { kNothing, kNumber, kDifference, kText, kMask };
 
   RecordId id = 0;
@@ -31,7 +31,7 @@ struct Cell {
   /// Cells are sorted by this.
   [[nodiscard]] std::uint64_t order() const { return std::uint64_t{id} << 16U | field; }
 
-  bool operator==(const Cell&) const = default;
+  bool operator==(const EditCell&) const = default;
 };
 
 struct CellList {
@@ -44,46 +44,47 @@ struct CellList {
   [[nodiscard]] std::string_view text_at(std::int64_t place) const {
     return {characters.data() + (place >> 32U), static_cast<std::uint32_t>(place)};
   }
-  [[nodiscard]] ValueView value_of(const Cell& cell) const { return view(cell.kind, cell.value); }
-  [[nodiscard]] ValueView old_of(const Cell& cell) const { return view(cell.old_kind, cell.old); }
-  [[nodiscard]] Edit edit_of(const Cell& cell) const;
+  [[nodiscard]] ValueView value_of(const EditCell& cell) const { return view(cell.kind, cell.value); }
+  [[nodiscard]] ValueView old_of(const EditCell& cell) const { return view(cell.old_kind, cell.old); }
+  [[nodiscard]] Edit edit_of(const EditCell& cell) const;
 
   /// Copies a text from elsewhere, and gives its place.
   std::int64_t keep(std::string_view text);
-  void set_value(Cell& cell, ValueView value) { cell.kind = put(value, cell.value); }
-  void set_old(Cell& cell, ValueView old) { cell.old_kind = put(old, cell.old); }
-  Cell& add(RecordId id, FieldIndex field, ValueView value) {
-    Cell& cell = cells.emplace_back(Cell{id, field});
+  void set_value(EditCell& cell, ValueView value) { cell.kind = put(value, cell.value); }
+  void set_old(EditCell& cell, ValueView old) { cell.old_kind = put(old, cell.old); }
+  EditCell& add(RecordId id, FieldIndex field, ValueView value) {
+    EditCell& cell = cells.emplace_back(EditCell{id, field});
     set_value(cell, value);
     return cell;
   }
   /// For a cell that has been copied from another list.
-  void take_texts(Cell& cell, const CellList& from) {
+  void take_texts(EditCell& cell, const CellList& from) {
     if (cell.has_text()) cell.value = keep(from.text_at(cell.value));
-    if (cell.old_kind == Cell::Kind::kText) cell.old = keep(from.text_at(cell.old));
+    if (cell.old_kind == EditCell::Kind::kText) cell.old = keep(from.text_at(cell.old));
   }
 
   bool operator==(const CellList&) const = default;
 
-  std::vector<Cell> cells;
+  std::vector<EditCell> cells;
   std::string characters;
 
  private:
-  [[nodiscard]] ValueView view(Cell::Kind kind, std::int64_t word) const {
-    if (kind == Cell::Kind::kNothing) return {};
-    return kind >= Cell::Kind::kText ? ValueView(text_at(word)) : ValueView(word);
+  [[nodiscard]] ValueView view(EditCell::Kind kind, std::int64_t word) const {
+    if (kind == EditCell::Kind::kNothing) return {};
+    return kind >= EditCell::Kind::kText ? ValueView(text_at(word)) : ValueView(word);
   }
-  Cell::Kind put(ValueView value, std::int64_t& word) {
+  EditCell::Kind put(ValueView value, std::int64_t& word) {
     word = value.is_text() ? keep(value.text()) : number_in(value);
-    if (value.is_number()) return Cell::Kind::kNumber;
-    return value.has_value() ? Cell::Kind::kText : Cell::Kind::kNothing;
+    if (value.is_number()) return EditCell::Kind::kNumber;
+    return value.has_value() ? EditCell::Kind::kText : EditCell::Kind::kNothing;
   }
 };
 
 /// The net effect of one version. Applying it to a store fills in what it replaces.
 struct FlatChanges {
   FlatChanges() = default;
-  explicit FlatChanges(const Changes& changes, const Replaced& replaced = {});
+  // NOLINTNEXTLINE(google-explicit-constructor): they are the same changes
+  FlatChanges(const Changes& changes, const Replaced& replaced = {});
 
   [[nodiscard]] std::size_t cell_count() const;
   [[nodiscard]] Changes as_changes() const;

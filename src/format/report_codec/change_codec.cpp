@@ -195,8 +195,8 @@ PlainPiece decode_piece(const Schema& schema, ByteView bytes) {
   if (is_by_column(bytes)) {
     piece.keys = decode_by_column(schema, bytes);
     piece.edits = CellList(std::exchange(piece.keys.edits, {}));
-    const std::vector<Cell>& cells = piece.edits.cells;
-    if (std::ranges::adjacent_find(cells, std::ranges::greater_equal(), &Cell::order) != cells.end())
+    const std::vector<EditCell>& cells = piece.edits.cells;
+    if (std::ranges::adjacent_find(cells, std::ranges::greater_equal(), &EditCell::order) != cells.end())
       throw FormatError("a piece's edits are out of order");
     return piece;
   }

@@ -2,7 +2,9 @@
 #pragma once
 
 #include "base/record/cells.h"
+#include "base/record/commit.h"
 #include "base/record/for_each.h"
+#include "base/record/section.h"
 #include "format/report_codec/forms.h"
 #include "format/report_codec/lessons.h"
 
@@ -18,5 +20,9 @@ Bytes encode_cells(const Schema& schema, const Changes& keys, const CellList& ed
 /// FormatError.
 void decode_report(const Schema& schema, ByteView report, FlatChanges& changes,
                    const ForEach& for_each = nullptr);
+
+/// As for changes that are held as edits. They have been applied.
+BySection<Bytes> encode_flat_sections(const Schema& schema, const Layout& layout, const Commit& commit,
+                                      const FlatChanges& changes, const ForEach& for_each);
 
 }  // namespace kestrel::report_codec

@@ -30,10 +30,10 @@ class FormChooser {
     for (FieldIndex index = 0; FieldEdits & field : fields_)
       field.is_free = (forms.whole & only(layout.group_of(index++))) == 0;
     for (std::uint32_t place = 0; place < cells_.size(); ++place) {
-      const Cell& cell = cells_[place];
+      const EditCell& cell = cells_[place];
       FieldEdits& field = fields_.at(cell.field);
       ++field.count;
-      if (cell.kind == Cell::Kind::kText && cell.old_kind == Cell::Kind::kText && field.is_free &&
+      if (cell.kind == EditCell::Kind::kText && cell.old_kind == EditCell::Kind::kText && field.is_free &&
           text(place).size() == old_text(place).size() && text(place) != old_text(place))
         field.places.push_back(place);
     }
@@ -45,7 +45,7 @@ class FormChooser {
       if (!alphabet) continue;
       for (const std::uint32_t place : field.places) {
         cells_[place].value = edits_.keep(alphabet->mask(text(place), old_text(place)));
-        cells_[place].kind = Cell::Kind::kMask;
+        cells_[place].kind = EditCell::Kind::kMask;
       }
     }
   }
@@ -63,10 +63,10 @@ class FormChooser {
         ++fields_[cells_[place].field].beside_whole;
     }
     for (FieldEdits& field : fields_) field.is_free = field.is_free && 2 * field.beside_whole <= field.count;
-    for (Cell& cell : cells_) {
+    for (EditCell& cell : cells_) {
       if (!has_difference(cell)) continue;
       cell.value = wrapping_subtract(cell.value, cell.old);
-      cell.kind = Cell::Kind::kDifference;
+      cell.kind = EditCell::Kind::kDifference;
     }
   }
 
@@ -81,8 +81,8 @@ class FormChooser {
     return 2 * field.places.size() > field.count ? alphabet_that_pays(field.places) : std::nullopt;
   }
 
-  [[nodiscard]] bool has_difference(const Cell& cell) const {
-    return cell.kind == Cell::Kind::kNumber && cell.old_kind == Cell::Kind::kNumber &&
+  [[nodiscard]] bool has_difference(const EditCell& cell) const {
+    return cell.kind == EditCell::Kind::kNumber && cell.old_kind == EditCell::Kind::kNumber &&
            fields_[cell.field].is_free;
   }
 
@@ -125,7 +125,7 @@ class FormChooser {
 
   const Forms& forms_;
   CellList& edits_;
-  std::span<Cell> cells_;
+  std::span<EditCell> cells_;
   std::vector<FieldEdits> fields_;
 };
 
@@ -141,7 +141,7 @@ void make_reversible(const Layout& layout, const Forms& forms, std::span<Edit> e
                      std::span<const Value> previous) {
   CellList list(edits, previous);
   make_reversible(layout, forms, list);
-  std::ranges::transform(list.cells, edits.begin(), [&](const Cell& cell) { return list.edit_of(cell); });
+  std::ranges::transform(list.cells, edits.begin(), [&](const EditCell& cell) { return list.edit_of(cell); });
 }
 
 }  // namespace kestrel::report_codec

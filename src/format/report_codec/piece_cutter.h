@@ -23,8 +23,8 @@ class PieceCutter {
     piece_for(listing.id, bytes, groups).keys.listings.push_back(std::move(listing));
   }
   /// Takes whole records of `list`, but only the cells whose field has a group in `groups_by_field`.
-  void add(const CellList& list, std::span<const Cell> cells, std::span<const GroupSet> groups_by_field) {
-    const auto is_taken = [&](const Cell& cell) { return groups_by_field[cell.field] != 0; };
+  void add(const CellList& list, std::span<const EditCell> cells, std::span<const GroupSet> groups_by_field) {
+    const auto is_taken = [&](const EditCell& cell) { return groups_by_field[cell.field] != 0; };
     while (!(cells = {std::ranges::find_if(cells, is_taken), cells.end()}).empty())
       cells = cells.subspan(fill(piece_for(cells.front().id, 0, 0), list, cells, groups_by_field));
   }
@@ -34,19 +34,19 @@ class PieceCutter {
  private:
   /// Returns how many cells it has passed. It copies each, and moves on only for those that are taken, since
   /// a branch would often be mispredicted.
-  std::size_t fill(PlainPiece& piece, const CellList& list, std::span<const Cell> cells,
+  std::size_t fill(PlainPiece& piece, const CellList& list, std::span<const EditCell> cells,
                    std::span<const GroupSet> groups_by_field) {
-    std::vector<Cell>& taken = piece.edits.cells;
+    std::vector<EditCell>& taken = piece.edits.cells;
     const std::size_t before = taken.size();
     taken.resize(before + std::min(cells.size(), most_bytes_ / sizeof(Value) + kMaxFields + 1));
-    Cell* next = taken.data() + before;
+    EditCell* next = taken.data() + before;
     std::size_t bytes = bytes_;
     GroupSet groups = 0;
     std::size_t at = 0;
     for (; at < cells.size() && (bytes < most_bytes_ || cells[at].id == cells[at - 1].id); ++at) {
       const GroupSet group = groups_by_field[cells[at].field];
       *next = cells[at];
-      if (std::max(next->kind, next->old_kind) >= Cell::Kind::kText && group != 0) [[unlikely]] {
+      if (std::max(next->kind, next->old_kind) >= EditCell::Kind::kText && group != 0) [[unlikely]] {
         piece.edits.take_texts(*next, list);
         bytes += piece.edits.value_of(*next).text().size();
       }

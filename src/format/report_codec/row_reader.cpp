@@ -67,7 +67,8 @@ class RowReader {
       if ((next_ & (records_in_chunk_ - 1)) == 0) enter_chunk(next_ / records_in_chunk_);
       read_row<true>(list);
     }
-    if (columns_.front().field == kKeyField && std::ranges::count(list.cells, kKeyField, &Cell::field) > 0)
+    if (columns_.front().field == kKeyField &&
+        std::ranges::count(list.cells, kKeyField, &EditCell::field) > 0)
       throw FormatError("an edit changes a key");
     finish();
     return list;
@@ -204,19 +205,19 @@ class RowReader {
     read_text(column, cell.value);
   }
 
-  void read_text(const Column& column, Cell& cell, CellList& list) {
+  void read_text(const Column& column, EditCell& cell, CellList& list) {
     Value value;
     read_text(column, value);
     list.set_value(cell, ValueView::of(value));
-    if (column.relative) cell.kind = Cell::Kind::kMask;
+    if (column.relative) cell.kind = EditCell::Kind::kMask;
   }
 
   static void set_number(Edit& cell, const Column& /*column*/, std::int64_t number) {
     cell.value.emplace<std::int64_t>(number);
   }
 
-  static void set_number(Cell& cell, const Column& column, std::int64_t number) {
-    cell.kind = column.relative ? Cell::Kind::kDifference : Cell::Kind::kNumber;
+  static void set_number(EditCell& cell, const Column& column, std::int64_t number) {
+    cell.kind = column.relative ? EditCell::Kind::kDifference : EditCell::Kind::kNumber;
     cell.value = number;
   }
 
@@ -235,9 +236,9 @@ class RowReader {
     return cell;
   }
 
-  static Cell& add_cell(CellList& list, RecordId id, const Column& column, bool is_first) {
+  static EditCell& add_cell(CellList& list, RecordId id, const Column& column, bool is_first) {
     if (!is_first && list.cells.back().field == column.field) throw FormatError("a record repeats a field");
-    Cell& cell = list.cells.emplace_back();
+    EditCell& cell = list.cells.emplace_back();
     cell.id = id;
     cell.field = column.field;
     return cell;

@@ -72,12 +72,12 @@ class RowWriter {
     }
   };
 
-  static ColumnName name_of(const Cell& cell) {
+  static ColumnName name_of(const EditCell& cell) {
     using enum Kind;
     static constexpr std::array kKinds{kCleared, kAbsolute, kDifference, kAbsolute, kDifference,
                                        kCleared, kEither,   kDifference, kAbsolute, kDifference};
     const std::size_t half =
-        kKinds.size() / 2 * static_cast<std::size_t>(cell.old_kind == Cell::Kind::kNumber);
+        kKinds.size() / 2 * static_cast<std::size_t>(cell.old_kind == EditCell::Kind::kNumber);
     return cell.field * kMostColumnsOfField +
            static_cast<ColumnName>(kKinds[half + static_cast<std::size_t>(cell.kind)]);
   }
@@ -90,7 +90,7 @@ class RowWriter {
     ids_.resize(list_.cells.size());
     RecordId* id = ids_.data();
     *id = list_.cells.front().id;
-    for (RecordId last = *id; const Cell& cell : list_.cells) {
+    for (RecordId last = *id; const EditCell& cell : list_.cells) {
       if (cell.field >= fields) throw FormatError("a value does not match its field's type");
       ++counts[name_of(cell)];
       kinds[cell.field] |= 1U << static_cast<unsigned>(cell.kind);
@@ -99,10 +99,10 @@ class RowWriter {
     }
     ids_.resize(static_cast<std::size_t>(id - ids_.data()) + 1);
     for (std::size_t field = 0; field < fields; ++field) {
-      const auto has = [&](Cell::Kind kind) {
+      const auto has = [&](EditCell::Kind kind) {
         return (kinds[field] >> static_cast<unsigned>(kind) & 1U) != 0;
       };
-      using enum Cell::Kind;
+      using enum EditCell::Kind;
       if (is_textual(schema_.fields[field].type) ? has(kNumber) || has(kDifference)
                                                  : has(kText) || has(kMask))
         throw FormatError("a value does not match its field's type");
@@ -143,7 +143,7 @@ class RowWriter {
     const auto masks = static_cast<std::uint32_t>(masks_);
     std::uint32_t record = 0;
     RecordId last = ids_.front();
-    for (std::uint32_t passed = 0; const Cell& cell : list_.cells) {
+    for (std::uint32_t passed = 0; const EditCell& cell : list_.cells) {
       record += static_cast<std::uint32_t>(cell.id != std::exchange(last, cell.id));
       Target& target = targets[places_by_name[name_of(cell)]];
       const std::size_t at = target.next++;

@@ -30,13 +30,13 @@ class SectionCutter {
   std::vector<PlainPiece> cut(const Changes& changes, const CellList& edits) && {
     for (const RangeChange& change : changes.range_changes) cutter_.add(change, reshaped());
     add_removals(changes);
-    std::span<const Cell> rest = edits.cells;
+    std::span<const EditCell> rest = edits.cells;
     for (const Listing& listing : changes.listings) {
       if (section_ == kFirstSection) {
         add_listing(listing);
         continue;
       }
-      const auto after = std::ranges::upper_bound(rest, listing.id, {}, &Cell::id);
+      const auto after = std::ranges::upper_bound(rest, listing.id, {}, &EditCell::id);
       cutter_.add(edits, {rest.begin(), after}, own_groups_);
       rest = {after, rest.end()};
       add_as_edits(listing);
@@ -234,6 +234,13 @@ BySection<Bytes> encode_sections(const Schema& schema, const Layout& layout, con
   if (copied) return *std::move(copied);
   return write_sections(commit, encode_pieces(schema, layout, changes, as_cells(changes, replaced.edited),
                                               for_each, {}, nullptr));
+}
+
+BySection<Bytes> encode_flat_sections(const Schema& schema, const Layout& layout, const Commit& commit,
+                                      const FlatChanges& changes, const ForEach& for_each) {
+  std::optional<BySection<Bytes>> copied = commit.changes.empty() ? std::nullopt : copy_sections(commit);
+  if (copied) return *std::move(copied);
+  return encode_sections(schema, layout, commit, changes.as_changes(), changes.replaced(), for_each);
 }
 
 std::optional<BySection<Bytes>> copy_sections(const Commit& commit) {

@@ -183,7 +183,7 @@ TEST_F(Sections, OldValuesPutBackRemovedMovedAndEditedRecords) {
              .listings = {{2, {"N"}}, {300, {"B", 20}}},
              .edits = {{3, kBid, false, 5}, {4, kBid, true, 5}}};
   replaced = {.removed = {{"A", 10, "Ay"}, {"B", 20}}, .edited = {30, 40}};
-  const std::vector<Undo> undo = undo_of(layout, changes, replaced, layout.all_groups());
+  const std::vector<Undo> undo = undo_of(layout, {changes, replaced}, layout.all_groups());
   const auto on_air = [&](GroupIndex group) {
     return decode_undo(schema, group, encode_undo(schema, group, undo[group]).at(0));
   };
@@ -191,7 +191,7 @@ TEST_F(Sections, OldValuesPutBackRemovedMovedAndEditedRecords) {
   EXPECT_THAT(on_air(kFirstGroup).edits,
               ElementsAre(Edit{1, kBid, false, 10}, Edit{2, kBid, false, 20}, Edit{3, kBid, false, 30}));
   EXPECT_THAT(on_air(kNames).edits, ElementsAre(Edit{1, kName, false, "Ay"}));
-  const std::vector<Undo> implied = undo_of(layout, changes, replaced, layout.all_groups(), true);
+  const std::vector<Undo> implied = undo_of(layout, {changes, replaced}, layout.all_groups(), true);
   EXPECT_THAT(implied[kNames].edits, ElementsAre(Edit{2, kName}));
   EXPECT_THAT(implied[kFirstGroup].edits, ElementsAre(Edit{4, kBid, false, 40}, Edit{300, kBid}));
 }
@@ -200,7 +200,7 @@ TEST_F(Sections, OldValuesComeInPartsThatFitAFrame) {
   rename_many();
   std::vector<Value> names;
   for (const Bytes& part :
-       encode_undo(schema, kNames, undo_of(layout, changes, replaced, only(kNames))[kNames])) {
+       encode_undo(schema, kNames, undo_of(layout, {changes, replaced}, only(kNames))[kNames])) {
     EXPECT_LE(part.size(), kMaxCodedPageBytes);
     for (const Edit& edit : decode_undo(schema, kNames, part).edits) names.push_back(edit.value);
   }

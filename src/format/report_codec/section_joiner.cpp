@@ -24,19 +24,19 @@ void require_ascending(const Items& items, Order order) {
 
 /// Moves the edits that stand for the rest of a listing into its row.
 void complete_listings(std::vector<Listing>& listings, CellList& edits) {
-  std::vector<Cell>& cells = edits.cells;
+  std::vector<EditCell>& cells = edits.cells;
   if (cells.empty()) return;
   bool moved = false;
   for (auto listing = std::ranges::lower_bound(listings, cells.front().id, {}, &Listing::id);
        listing != listings.end() && listing->id <= cells.back().id; ++listing) {
-    for (Cell& cell : std::ranges::equal_range(cells, listing->id, {}, &Cell::id)) {
+    for (EditCell& cell : std::ranges::equal_range(cells, listing->id, {}, &EditCell::id)) {
       if (cell.is_relative()) throw FormatError("a listing has a difference");
       if (listing->row.size() <= cell.field) listing->row.resize(cell.field + 1U);
       edits.value_of(cell).copy_to(listing->row[std::exchange(cell.field, kEveryField)] = {});
       moved = true;
     }
   }
-  if (moved) std::erase_if(cells, [](const Cell& cell) { return cell.field == kEveryField; });
+  if (moved) std::erase_if(cells, [](const EditCell& cell) { return cell.field == kEveryField; });
 }
 
 /// Consecutive edits of one section, which may lie in several pieces.
@@ -44,17 +44,17 @@ class EditRun {
  public:
   struct Part {
     const CellList* list = nullptr;
-    const Cell* next = nullptr;
-    const Cell* end = nullptr;
+    const EditCell* next = nullptr;
+    const EditCell* end = nullptr;
   };
 
   /// Those from the id `first` up to `end`.
   EditRun(const std::vector<PlainPiece>& pieces, std::uint64_t first, std::uint64_t end) {
     for (const PlainPiece& piece : pieces) {
-      const std::vector<Cell>& cells = piece.edits.cells;
+      const std::vector<EditCell>& cells = piece.edits.cells;
       if (cells.empty() || cells.back().id < first || cells.front().id >= end) continue;
       const auto at = [&](std::uint64_t id) {
-        return std::to_address(std::ranges::lower_bound(cells, id, {}, &Cell::id));
+        return std::to_address(std::ranges::lower_bound(cells, id, {}, &EditCell::id));
       };
       const Part& part = parts_.emplace_back(Part{&piece.edits, at(first), at(end)});
       size_ += static_cast<std::size_t>(part.end - part.next);
@@ -75,9 +75,9 @@ class EditRun {
 };
 
 /// Merges until either part ends, with no branch on which comes next. Returns the end of what it wrote.
-Cell* merge_parts(EditRun::Part& first, EditRun::Part& other, CellList& merged, Cell* out) {
-  const Cell* left = first.next;
-  const Cell* right = other.next;
+EditCell* merge_parts(EditRun::Part& first, EditRun::Part& other, CellList& merged, EditCell* out) {
+  const EditCell* left = first.next;
+  const EditCell* right = other.next;
   for (; left != first.end && right != other.end; ++out) {
     require_in_order(left->order() != right->order());
     const auto from_other = static_cast<std::size_t>(right->order() < left->order());
@@ -98,12 +98,13 @@ void merge_runs(EditRun first, EditRun other, CellList& merged) {
   if (merged.cells.capacity() > 4 * count + 4096 || merged.characters.capacity() > 4096) merged = {};
   merged.characters.clear();
   merged.cells.resize(count);
-  Cell* out = merged.cells.data();
+  EditCell* out = merged.cells.data();
   while (first.part() != nullptr && other.part() != nullptr)
     out = merge_parts(*first.part(), *other.part(), merged, out);
   for (EditRun* rest : {&first, &other}) {
     for (EditRun::Part* part = nullptr; (part = rest->part()) != nullptr; part->next = part->end) {
-      for (const Cell& cell : std::span(part->next, part->end)) merged.take_texts(*out++ = cell, *part->list);
+      for (const EditCell& cell : std::span(part->next, part->end))
+        merged.take_texts(*out++ = cell, *part->list);
     }
   }
 }
@@ -111,9 +112,9 @@ void merge_runs(EditRun first, EditRun other, CellList& merged) {
 /// The first id of each page in which a piece's edits begin.
 std::vector<std::uint64_t> starts_of(const std::vector<PlainPiece>& pieces) {
   std::vector<std::uint64_t> starts;
-  const Cell* last = nullptr;
+  const EditCell* last = nullptr;
   for (const PlainPiece& piece : pieces) {
-    const std::vector<Cell>& cells = piece.edits.cells;
+    const std::vector<EditCell>& cells = piece.edits.cells;
     if (cells.empty()) continue;
     require_in_order(last == nullptr || last->order() < cells.front().order());
     const RecordId start = record_id(page_of(cells.front().id), 0);

@@ -9,10 +9,10 @@ namespace {
 constexpr std::size_t kMostBytesInPart = 16 * 1024;
 constexpr std::size_t kMostEditsInPart = 8192;
 
-std::vector<KeyUndo> displaced_keys(const Changes& changes, const Replaced& replaced) {
+std::vector<KeyUndo> displaced_keys(const Changes& changes, const std::vector<Row>& removed) {
   std::map<std::string_view, std::optional<RecordId>> ids;
   for (std::size_t at = 0; at < changes.removals.size(); ++at)
-    ids.emplace(std::get<std::string>(replaced.removed[at][kKeyField]), changes.removals[at]);
+    ids.emplace(std::get<std::string>(removed[at][kKeyField]), changes.removals[at]);
   for (const Listing& listing : changes.listings)
     ids.try_emplace(std::get<std::string>(listing.row[kKeyField]));
   std::vector<KeyUndo> keys;
@@ -76,20 +76,25 @@ void encode_edits(const Schema& schema, std::span<const Edit> edits, std::vector
 
 }  // namespace
 
-std::vector<Undo> undo_of(const Layout& layout, const Changes& changes, const Replaced& replaced,
-                          GroupSet groups, bool implied) {
+std::vector<Undo> undo_of(const Layout& layout, const FlatChanges& applied, GroupSet groups, bool implied) {
+  const Changes& changes = applied.keys;
   std::vector<Undo> undo(layout.group_count());
-  if (!implied && (groups & only(kKeyGroup)) != 0) undo[kKeyGroup].keys = displaced_keys(changes, replaced);
+  if (!implied && (groups & only(kKeyGroup)) != 0)
+    undo[kKeyGroup].keys = displaced_keys(changes, applied.removed);
   const auto add = [&](RecordId id, FieldIndex field, const Value& value) {
     const GroupIndex group = layout.group_of(field);
     if ((groups & only(group)) != 0) undo[group].edits.push_back({id, field, false, value});
   };
-  for (std::size_t at = 0; at < changes.edits.size(); ++at) {
-    if (changes.edits[at].relative == implied)
-      add(changes.edits[at].id, changes.edits[at].field, replaced.edited[at]);
+  for (const CellList& run : applied.runs) {
+    for (const EditCell& cell : run.cells) {
+      if (cell.is_relative() != implied) continue;
+      const GroupIndex group = layout.group_of(cell.field);
+      if ((groups & only(group)) != 0)
+        run.old_of(cell).copy_to(undo[group].edits.emplace_back(Edit{cell.id, cell.field}).value);
+    }
   }
   for (std::size_t at = 0; at < changes.removals.size(); ++at) {
-    const Row& row = replaced.removed[at];
+    const Row& row = applied.removed[at];
     for (std::size_t field = kKeyField + 1; field < layout.field_count(); ++field) {
       const Value old = field < row.size() ? row[field] : Value();
       if (has_value(old) != implied) add(changes.removals[at], static_cast<FieldIndex>(field), old);

@@ -1,6 +1,7 @@
 // The old values that one version replaced, a group at a time, for where its report cannot give them.
 #pragma once
 
+#include "base/record/cells.h"
 #include "base/record/layout.h"
 #include "format/report_codec/change_codec.h"
 
@@ -26,8 +27,8 @@ struct Undo {
 /// By group. Those that are not in `groups` are left empty. It gives what the version's report cannot undo,
 /// or else the rest, which the report implies: what its differences and masks replaced, and which fields of
 /// an emptied or filled slot had no value.
-std::vector<Undo> undo_of(const Layout& layout, const Changes& changes, const Replaced& replaced,
-                          GroupSet groups, bool implied = false);
+std::vector<Undo> undo_of(const Layout& layout, const FlatChanges& applied, GroupSet groups,
+                          bool implied = false);
 
 /// In parts that each decode alone and fit a frame.
 std::vector<Bytes> encode_undo(const Schema& schema, GroupIndex group, Undo undo);

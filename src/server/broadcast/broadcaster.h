@@ -90,13 +90,16 @@ class Broadcaster {
   void continue_as(const Descent& descent);
 
   /// Call straight after each Store::apply, during replay too.
-  void committed(const Commit& commit, const Changes& changes, const Replaced& replaced, Instant now,
+  void committed(const Commit& commit, const FlatChanges& changes, Instant now,
                  const ForEach& for_each = nullptr);
+  void committed(const Commit& commit, const Changes& changes, const Replaced& replaced, Instant now) {
+    committed(commit, FlatChanges(changes, replaced), now);
+  }
   /// These two do the same, so that a report can air while its version is being applied. That version must
   /// follow a call of committed(), and keep the schema. The second is on the store's side.
   void announce(const Report& report, Instant now);
-  void applied(const Changes& changes, const Replaced& replaced, const BySection<std::size_t>& report_sizes,
-               Instant now, const ForEach& for_each);
+  void applied(const FlatChanges& changes, const BySection<std::size_t>& report_sizes, Instant now,
+               const ForEach& for_each);
 
   /// Call on a standby with each block that its monitor hears. It learns the sender's models and streams, and
   /// the sizes of pages, so that a takeover disturbs neither repair nor the plan.

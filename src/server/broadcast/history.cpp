@@ -29,8 +29,8 @@ constexpr Duration kStandbyReach = 3s;
 
 }  // namespace
 
-void History::committed(const Schema& schema, const Layout& layout, Version version, const Changes& changes,
-                        const Replaced& replaced, const BySection<std::size_t>& report_bytes, Instant now) {
+void History::committed(const Schema& schema, const Layout& layout, Version version,
+                        const FlatChanges& changes, const BySection<std::size_t>& report_bytes, Instant now) {
   if (!schema_ || schema_->version != schema.version) schema_ = std::make_shared<const Schema>(schema);
   if (std::exchange(latest_, version) != version - 1) {
     entries_.clear();
@@ -40,10 +40,10 @@ void History::committed(const Schema& schema, const Layout& layout, Version vers
       Entry{.version = version, .committed = now, .groups = plan_.groups, .complete = plan_.complete});
   if (version % kSampleInterval == 0 && plan_.groups != 0) entry.sample_of = report_bytes;
   std::vector<report_codec::Undo> undo =
-      report_codec::undo_of(layout, changes, replaced, entry.sample_of ? layout.all_groups() : plan_.groups);
+      report_codec::undo_of(layout, changes, entry.sample_of ? layout.all_groups() : plan_.groups);
   std::vector<report_codec::Undo> rest;
   if (entry.complete || entry.sample_of)
-    rest = report_codec::undo_of(layout, changes, replaced, layout.all_groups(), true);
+    rest = report_codec::undo_of(layout, changes, layout.all_groups(), true);
   const auto has_none = [](const auto& groups) {
     return std::ranges::all_of(groups, &report_codec::Undo::empty);
   };

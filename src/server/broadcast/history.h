@@ -20,8 +20,8 @@ class History {
   explicit History(Executor executor) : executor_(std::move(executor)) {}
 
   /// `report_bytes` is what the version's own report takes.
-  void committed(const Schema& schema, const Layout& layout, Version version, const Changes& changes,
-                 const Replaced& replaced, const BySection<std::size_t>& report_bytes, Instant now);
+  void committed(const Schema& schema, const Layout& layout, Version version, const FlatChanges& changes,
+                 const BySection<std::size_t>& report_bytes, Instant now);
   /// The bytes of old values that have lately gone with each byte of a section's reports.
   [[nodiscard]] double weight(Section section) const { return sampled_old_[section] / sampled_new_[section]; }
   /// The same for what a complete repeat adds.

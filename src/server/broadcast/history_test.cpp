@@ -117,8 +117,8 @@ class OldValues : public testing::Test {
     auto [changes, previous] = planner.plan();
     report_codec::make_reversible(Layout(store.schema()), forms, changes.edits, previous);
     const Replaced replaced = store.apply(changes);
-    history.committed(store.schema(), Layout(store.schema()), store.version(), changes, replaced, {100, 100},
-                      now);
+    history.committed(store.schema(), Layout(store.schema()), store.version(), {changes, replaced},
+                      {100, 100}, now);
     for (const RecordId id : changes.removals) emptied.emplace(id, store.version());
     states.emplace(store.version(), store);
   }

@@ -16,7 +16,7 @@ class HotDisk {
   /// Both must outlive it.
   HotDisk(const store::Store& store, const Models& models) : store_(store), models_(models) {}
 
-  void committed(const Changes& changes) { hot_.count_changes(changes); }
+  void committed(const FlatChanges& changes) { hot_.count_changes(changes); }
   /// `air` is the most that it may take, `market_bytes` what all the pages take, and `price_bytes` what those
   /// of the keys and the first group do.
   void replan(Instant now, const AirSettings& settings, double air, double market_bytes, double price_bytes,

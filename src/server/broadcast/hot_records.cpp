@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 namespace kestrel::broadcast {
 namespace {
@@ -11,12 +12,24 @@ constexpr std::size_t kLeastChanges = 4;
 
 }  // namespace
 
-void HotRecords::count_changes(const Changes& changes) {
-  for (std::span<const Edit> edits = changes.edits; !edits.empty();) {
-    const RecordId id = take_record(edits).front().id;
-    if (page_of(id) >= changes_.size()) changes_.resize(page_of(id) + 1);
-    std::uint8_t& count = changes_[page_of(id)][slot_of(id)];
-    if (count < UINT8_MAX && ++count == kLeastChanges) busy_.push_back(id);
+void HotRecords::count_changes(const FlatChanges& changes) {
+  constexpr std::size_t kAhead = 16;
+  std::vector<RecordId> ids;
+  for (const CellList& run : changes.runs) {
+    if (run.cells.empty()) continue;
+    ids.resize(run.cells.size());
+    std::size_t last = 0;
+    for (RecordId before = run.cells.front().id; const EditCell& cell : run.cells) {
+      last += static_cast<std::size_t>(cell.id != std::exchange(before, cell.id));
+      ids[last] = cell.id;
+    }
+    if (page_of(ids[last]) >= changes_.size()) changes_.resize(page_of(ids[last]) + 1);
+    for (std::size_t at = 0; at <= last; ++at) {
+      const RecordId later = ids[std::min(at + kAhead, last)];
+      __builtin_prefetch(&changes_[page_of(later)][slot_of(later)]);
+      std::uint8_t& count = changes_[page_of(ids[at])][slot_of(ids[at])];
+      if (count < UINT8_MAX && ++count == kLeastChanges) busy_.push_back(ids[at]);
+    }
   }
 }
 

@@ -1,14 +1,13 @@
 // The records that air most often: those that the operator says are read, then those that change most.
 #pragma once
 
-#include "base/record/changes.h"
 #include "server/store/store.h"
 
 namespace kestrel::broadcast {
 
 class HotRecords {
  public:
-  void count_changes(const Changes& changes);
+  void count_changes(const FlatChanges& changes);
 
   /// Chooses up to `most` records, and halves the counts so that the choice follows a moving market.
   void choose(const store::Store& store, const std::vector<std::string>& popular_keys, std::size_t most);

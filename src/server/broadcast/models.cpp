@@ -50,9 +50,10 @@ struct Training {
   Loans loans;
 
   [[nodiscard]] GroupModel tried(GroupIndex group, GroupModel model) const {
+    store::ColumnPool pool;
     std::vector<page_codec::PageToCode> pages;
     for (const store::PagePointer& page : trial)
-      pages.push_back({columns_of(*page, schema.groups[group]), page->keys()});
+      pages.push_back({pool.columns_of(*page, schema.groups[group]), pool.keys_of(*page)});
     std::size_t bytes = 0;
     for (const Bytes& coded : model.codec.encode_all(pages)) bytes += coded.size();
     model.bytes_per_page =
@@ -62,11 +63,12 @@ struct Training {
 
   [[nodiscard]] GroupModel trained(GroupIndex group) const {
     if (loans.contains(group)) return tried(group, {group, loans.at(group)});
+    store::ColumnPool pool;
     std::vector<ColumnRefs> columns;
     ColumnRefs keys;
     for (const store::PagePointer& page : sample) {
-      columns.push_back(columns_of(*page, schema.groups[group]));
-      keys.push_back(page->keys());
+      columns.push_back(pool.columns_of(*page, schema.groups[group]));
+      keys.push_back(pool.keys_of(*page));
     }
     return tried(group, {group, page_training::train_page_codec(schema.fields_of(group), columns,
                                                                 page_training::budget_of(group),
@@ -108,13 +110,6 @@ struct Training {
 };
 
 }  // namespace
-
-ColumnRefs columns_of(const store::Page& page, const std::vector<FieldIndex>& fields) {
-  ColumnRefs columns;
-  columns.reserve(fields.size());
-  for (const FieldIndex field : fields) columns.push_back(page.columns[field].get());
-  return columns;
-}
 
 GroupSet Models::due(Instant now, bool sending, std::span<const double> bytes) {
   results_.resize(store_.schema().groups.size());

@@ -27,9 +27,6 @@ struct GroupModel {
 
 using Loans = std::map<GroupIndex, page_codec::PageCodec>;
 
-/// One group's columns of a page, good while the page is.
-ColumnRefs columns_of(const store::Page& page, const std::vector<FieldIndex>& fields);
-
 class Models {
  public:
   Models(const store::Store& store, Executor executor, std::shared_ptr<ModelShelf> shelf = nullptr)

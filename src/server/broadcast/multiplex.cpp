@@ -108,14 +108,14 @@ std::optional<Pacer> Multiplex::cap_for(AirSettings own) const {
   return Pacer(own);
 }
 
-void Multiplex::committed(ChannelIndex channel, const Commit& commit, const Changes& changes,
-                          const Replaced& replaced, Instant now, const ForEach& for_each) {
+void Multiplex::committed(ChannelIndex channel, const Commit& commit, const FlatChanges& changes, Instant now,
+                          const ForEach& for_each) {
   const bool is_new = channel == members_.size();
   if (is_new) {
     add_member(commit.version - 1);
     (*this)[channel].continue_as(descent_);
   }
-  (*this)[channel].committed(commit, changes, replaced, now, for_each);
+  (*this)[channel].committed(commit, changes, now, for_each);
   if (is_new && epoch_) take_over(channel, *epoch_, commit.version - 1, now);
 }
 

@@ -38,8 +38,12 @@ class Multiplex {
 
   /// Call for each channel in order, once its store has moved to the version. A channel that the version
   /// adds goes on air with it.
+  void committed(ChannelIndex channel, const Commit& commit, const FlatChanges& changes, Instant now,
+                 const ForEach& for_each = nullptr);
   void committed(ChannelIndex channel, const Commit& commit, const Changes& changes, const Replaced& replaced,
-                 Instant now, const ForEach& for_each = nullptr);
+                 Instant now) {
+    committed(channel, commit, FlatChanges(changes, replaced), now);
+  }
   void continue_as(const Descent& descent);
   [[nodiscard]] LineageRank rank() const { return descent_.rank; }
   /// Starts one channel, or has it go back, with the reports after `heard`.

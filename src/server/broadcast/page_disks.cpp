@@ -25,9 +25,9 @@ constexpr std::array kTurningDisks{kQuickDisk, kFlatDisk};
 
 }  // namespace
 
-void PageDisks::committed(const Layout& layout, const Changes& changes) {
+void PageDisks::committed(const Layout& layout, const FlatChanges& changes) {
   rows_.committed(layout, changes);
-  for (const RangeChange& change : changes.range_changes) {
+  for (const RangeChange& change : changes.keys.range_changes) {
     if (change.kind == RangeChange::Kind::kResized) continue;
     // The closed pages after it are now timed by another page, which the disk may just have passed.
     const PageNumber pages = std::max(store_.page_count(), change.page + 1);

@@ -23,7 +23,7 @@ class PageDisks {
   PageDisks(const store::Store& store, const Models& models, const OnAirClock& clock)
       : store_(store), models_(models), clock_(clock), sizes_(store, models), rows_(store, clock) {}
 
-  void committed(const Layout& layout, const Changes& changes);
+  void committed(const Layout& layout, const FlatChanges& changes);
   void overheard(const wire::Frame& frame, std::size_t frame_bytes);
 
   /// Adds up the groups, decides which disk each airs on, and gives what one turn of each disk carries.

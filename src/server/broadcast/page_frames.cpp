@@ -21,9 +21,8 @@ Bytes code_gathered(const GroupCoder& coder, std::size_t count, const Place& pla
   for (std::size_t row = 0; row < count; ++row) {
     const auto [page, slot] = place(row);
     for (std::size_t at = 0; at < coder.fields.size(); ++at) {
-      const Column& source = *page->columns[coder.fields[at]];
-      if (row == 0) gathered.emplace_back(source.textual);
-      gathered[at].set(row, source.get(slot));
+      if (row == 0) gathered.emplace_back(page->is_textual(coder.fields[at]));
+      gathered[at].set(row, page->get(slot, coder.fields[at]));
     }
   }
   ColumnRefs columns;
@@ -43,11 +42,12 @@ Bytes code_part(const GroupCoder& coder, const store::Page& page, Slice slice) {
 }
 
 void code_whole_pages(const GroupCoder& coder, std::span<SliceToWrite> slices) {
+  store::ColumnPool pool;
   std::vector<page_codec::PageToCode> pages;
   std::vector<Bytes*> places;
   for (SliceToWrite& each : slices) {
     if (each.group != coder.group || !each.known.empty() || !is_whole(*each.page, each.slice)) continue;
-    pages.push_back({columns_of(*each.page, coder.fields), each.page->keys()});
+    pages.push_back({pool.columns_of(*each.page, coder.fields), pool.keys_of(*each.page)});
     places.push_back(&each.known.emplace_back(CodedSlice{each.slice}).bytes);
   }
   for (std::size_t at = 0; Bytes & coded : coder.codec.encode_all(pages)) *places[at++] = std::move(coded);

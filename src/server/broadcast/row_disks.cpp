@@ -1,24 +1,40 @@
 #include "server/broadcast/row_disks.h"
 
+#include <utility>
+
 namespace kestrel::broadcast {
 
 using namespace std::chrono_literals;
 
-void RowDisks::committed(const Layout& layout, const Changes& changes) {
+void RowDisks::committed(const Layout& layout, const FlatChanges& changes) {
   rates_.resize(layout.group_count());
   for (auto& [group, order] : orders_) {
-    for (const RecordId id : changes.removals) order.remove(id);
-    for (const Listing& listing : changes.listings) order.aired(listing.id, clock_.on_leaving());
+    for (const RecordId id : changes.keys.removals) order.remove(id);
+    for (const Listing& listing : changes.keys.listings) order.aired(listing.id, clock_.on_leaving());
   }
-  for (std::span<const Edit> edits = changes.edits; !edits.empty();) {
-    const std::span<const Edit> record = take_record(edits);
-    for (GroupSet groups = layout.rewritten_by(record); groups != 0;)
-      rates_[take_lowest(groups)].rewritten.add(1);
-    for (GroupSet whole = layout.restated_by(record); whole != 0;) {
-      const GroupIndex group = take_lowest(whole);
+  // By group: how many of one record's fields have changed, and how many of those were stated outright.
+  struct Tally {
+    RecordId id = UINT32_MAX;
+    std::uint32_t changed = 0;
+    std::uint32_t stated = 0;
+    std::uint32_t fields = 0;
+  };
+  std::array<Tally, kMaxGroups> tallies;
+  for (GroupIndex group = 0; group < layout.group_count(); ++group)
+    tallies[group].fields = static_cast<std::uint32_t>(layout.fields(group).size());
+  for (const CellList& run : changes.runs) {
+    for (const EditCell& cell : run.cells) {
+      const GroupIndex group = layout.group_of(cell.field);
+      Tally& tally = tallies[group];
+      const auto goes_on = static_cast<std::uint32_t>(std::exchange(tally.id, cell.id) == cell.id);
+      tally.changed = tally.changed * goes_on + 1;
+      tally.stated = tally.stated * goes_on + (cell.is_relative() ? 0 : 1);
+      if (tally.changed != tally.fields) continue;
+      rates_[group].rewritten.add(1);
+      if (tally.stated != tally.fields) continue;
       rates_[group].restated.add(1);
       if (const auto found = orders_.find(group); found != orders_.end())
-        found->second.aired(record.front().id, clock_.on_leaving());
+        found->second.aired(cell.id, clock_.on_leaving());
     }
   }
 }

@@ -18,7 +18,7 @@ class RowDisks {
   /// Both must outlive it.
   RowDisks(const store::Store& store, const OnAirClock& clock) : store_(store), clock_(clock) {}
 
-  void committed(const Layout& layout, const Changes& changes);
+  void committed(const Layout& layout, const FlatChanges& changes);
   void overheard(const wire::RowsFrame& frame);
   void settle(Duration elapsed);
 

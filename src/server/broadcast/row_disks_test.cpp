@@ -48,7 +48,7 @@ TEST(RowDisks, AskForWholeValuesAndCountNoMaskAsAnAiring) {
   const OnAirClock clock;
   RowDisks rows(store, clock);
   for (const bool relative : {true, false}) {
-    rows.committed(Layout(store.schema()), {.edits = {{1, kName, relative, "Anything"}}});
+    rows.committed(Layout(store.schema()), Changes{.edits = {{1, kName, relative, "Anything"}}});
     rows.settle(1s);
     EXPECT_NE(rows.share_to_air(kNames, 1e6, 10'000, 1e5).has_value(), relative);
     EXPECT_EQ(rows.wanted_whole(), only(kNames));

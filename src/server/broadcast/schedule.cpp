@@ -35,9 +35,9 @@ bool links_come_first(const store::Store& store) {
     int keys = 0;
     for (PageNumber number = 0; number < std::min(store.page_count(), kSearchedPages); ++number) {
       const store::Page* page = store.peek(number);
-      for (std::size_t slot = 0;
-           page != nullptr && slot < page->columns[field]->size() && texts < kSampledLinks; ++slot) {
-        const std::string_view text = page->columns[field]->text(slot);
+      for (std::size_t slot = 0; page != nullptr && slot < page->slot_count() && texts < kSampledLinks;
+           ++slot) {
+        const std::string_view text = page->value(slot, field).text();
         texts += text.empty() ? 0 : 1;
         keys += !text.empty() && store.find(text) ? 1 : 0;
       }
@@ -48,15 +48,13 @@ bool links_come_first(const store::Store& store) {
 
 }  // namespace
 
-void Schedule::committed(const Layout& layout, const Changes& changes, const Replaced& replaced,
+void Schedule::committed(const Layout& layout, const FlatChanges& changes,
                          const BySection<std::size_t>& report_bytes, Instant now, const ForEach& for_each) {
   for (const Section section : kSections) recent_reports_[section].add(report_bytes[section]);
   const std::array<std::function<void()>, 3> accounts{
-      [&] {
-        history_.committed(store_.schema(), layout, store_.version(), changes, replaced, report_bytes, now);
-      },
+      [&] { history_.committed(store_.schema(), layout, store_.version(), changes, report_bytes, now); },
       [&] { disks_.committed(layout, changes); }, [&] { hot_.committed(changes); }};
-  share_out(for_each, changes.edits.size() / kUsualEditsInRecord, accounts.size(),
+  share_out(for_each, changes.cell_count() / kUsualEditsInRecord, accounts.size(),
             [&](std::size_t index) { accounts[index](); });
 }
 

@@ -26,8 +26,8 @@ class Schedule {
         disks_(store, models_, clock),
         history_(executor) {}
 
-  void committed(const Layout& layout, const Changes& changes, const Replaced& replaced,
-                 const BySection<std::size_t>& report_bytes, Instant now, const ForEach& for_each);
+  void committed(const Layout& layout, const FlatChanges& changes, const BySection<std::size_t>& report_bytes,
+                 Instant now, const ForEach& for_each);
   void overheard(const wire::Frame& frame, std::size_t frame_bytes);
   /// Goes on from the last sender's place. It begins with the models, which terminals need for all the rest.
   void start(const Bookmark& bookmark, Instant now);

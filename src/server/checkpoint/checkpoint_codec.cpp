@@ -74,32 +74,34 @@ void write_page(Writer& out, const store::Page& page) {
   out.text(page.range.upper.value_or(""));
   for (const Version version : page.changed_at) out.varint(version);
   out.varint(page.slot_count());
-  for (const auto& column : page.columns) write_column(out, *column);
+  for (std::size_t field = 0; field < page.field_count(); ++field) write_column(out, *page.column(field));
 }
 
-void check_empty_slots(const store::Page& page) {
-  const std::vector<std::uint8_t>& listed = page.columns[kKeyField]->present;
-  const auto only_where_listed = [&](const auto& column) {
-    return std::ranges::equal(column->present, listed, std::less_equal<>());
+void check_empty_slots(const std::vector<Column>& columns) {
+  const std::vector<std::uint8_t>& listed = columns[kKeyField].present;
+  const auto only_where_listed = [&](const Column& column) {
+    return std::ranges::equal(column.present, listed, std::less_equal<>());
   };
-  if ((!listed.empty() && listed.back() == 0) || !std::ranges::all_of(page.columns, only_where_listed)) {
+  if ((!listed.empty() && listed.back() == 0) || !std::ranges::all_of(columns, only_where_listed)) {
     throw FormatError("an empty slot holds a value, or ends a page");
   }
 }
 
 std::shared_ptr<store::Page> read_page(Reader in, const Schema& schema, Version version) {
-  auto page = std::make_shared<store::Page>();
-  page->range.lower = in.text();
-  if (const std::string_view upper = in.text(); !upper.empty()) page->range.upper = upper;
-  page->changed_at.resize(schema.groups.size());
-  for (Version& changed : page->changed_at) changed = in.bounded<Version>(version + 1);
+  KeyRange range{std::string(in.text())};
+  if (const std::string_view upper = in.text(); !upper.empty()) range.upper = upper;
+  std::vector<Version> changed_at(schema.groups.size());
+  for (Version& changed : changed_at) changed = in.bounded<Version>(version + 1);
   const std::size_t rows = in.bounded(kSlotsPerPage);
-  page->columns.reserve(schema.fields.size());
-  for (std::size_t field = 0; field < schema.fields.size(); ++field) {
-    page->columns.push_back(store::share_column(read_column(in, store::holds_text(schema, field), rows)));
-  }
+  std::vector<Column> columns;
+  columns.reserve(schema.fields.size());
+  for (std::size_t field = 0; field < schema.fields.size(); ++field)
+    columns.push_back(read_column(in, store::holds_text(schema, field), rows));
   if (!in.done()) throw FormatError("a page goes on past its end");
-  check_empty_slots(*page);
+  check_empty_slots(columns);
+  auto page = std::make_shared<store::Page>(std::move(columns));
+  page->range = std::move(range);
+  page->changed_at = std::move(changed_at);
   return page;
 }
 

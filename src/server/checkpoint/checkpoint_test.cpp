@@ -40,9 +40,9 @@ store::Store worn_store() {
 void expect_equal_pages(const store::Page& page, const store::Page& original) {
   EXPECT_EQ(page.range, original.range);
   EXPECT_EQ(page.changed_at, original.changed_at);
-  EXPECT_EQ(page.key_tags, original.key_tags);
-  for (std::size_t field = 0; field < original.columns.size(); ++field) {
-    EXPECT_EQ(*page.columns[field], *original.columns[field]);
+  EXPECT_EQ(page.used_slots(), original.used_slots());
+  for (std::size_t field = 0; field < original.field_count(); ++field) {
+    EXPECT_EQ(*page.column(field), *original.column(field));
   }
 }
 

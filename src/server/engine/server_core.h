@@ -45,7 +45,7 @@ class ServerCore {
     std::size_t bytes = 0;
     std::optional<failover::StageTimes> took;  ///< If it is this server's own.
     Instant stage_began;
-    std::vector<Changes> decoded;
+    std::vector<FlatChanges> decoded;
   };
 
   [[nodiscard]] bool composing() const { return session_ && session_->composing(); }

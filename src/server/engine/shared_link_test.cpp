@@ -118,8 +118,8 @@ class SharedLink : public testing::Test {
     Commit commit{.version = stores->version() + 1, .time = FeedTime(now.time_since_epoch())};
     for (const ChannelIndex channel : stores->channels()) {
       commit.changes = proposal.changes[channel];
-      const Changes& changes = proposal.decoded[channel];
-      multiplex->committed(channel, commit, changes, stores->apply(channel, changes), now);
+      stores->apply(channel, proposal.decoded[channel]);
+      multiplex->committed(channel, commit, proposal.decoded[channel], now);
     }
   }
 

@@ -26,8 +26,8 @@ class StateMachine {
   /// Keeps the state, and the reports that can be replayed, as those of a lineage which has inherited them.
   void continue_as(const Descent& descent);
   /// The Broadcaster falls silent kTakeoverTimeout after `alive_at`, unless another entry follows.
-  void apply(const sequencer::Entry& entry, Instant alive_at, std::vector<Changes> decoded = {});
-  [[nodiscard]] std::vector<Changes> take_spent_changes() { return state_->take_spent_changes(); }
+  void apply(const sequencer::Entry& entry, Instant alive_at, std::vector<FlatChanges> decoded = {});
+  [[nodiscard]] std::vector<FlatChanges> take_spent_changes() { return state_->take_spent_changes(); }
   [[nodiscard]] checkpoint::Snapshot snapshot() { return state_->snapshot(); }
 
   [[nodiscard]] bool loaded() const { return state_ != nullptr; }

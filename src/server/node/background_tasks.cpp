@@ -84,17 +84,18 @@ void keep_store_in_huge_pages(const NodeContext& node, const std::stop_token& st
          !os::stopped_during(sequencer::kHeartbeatInterval, stop)) {
   }
   for (; !stop.stop_requested(); os::pause(stop, kInterval)) {
-    std::vector<const void*> columns;
+    std::vector<const void*> addresses;
     node.state_machine.read([&](const store::ChannelStores* store) {
-      // Each page gives one column, since all lie together and the store must soon be let go.
+      // Each page gives only its rows, since its columns lie near them and the store must soon be let go.
       for (const ChannelIndex channel : store != nullptr ? store->channels() : ChannelSet()) {
+        (*store)[channel].index().sample_memory(addresses);
         for (PageNumber number = 0; number < (*store)[channel].page_count(); ++number) {
-          if (const store::Page* page = (*store)[channel].peek(number))
-            columns.push_back(page->columns[number % page->columns.size()].get());
+          const store::Page* page = (*store)[channel].peek(number);
+          if (page != nullptr && page->slot_count() > 0) addresses.push_back(page->rows().data());
         }
       }
     });
-    os::use_huge_pages(columns);
+    os::use_huge_pages(addresses);
   }
 }
 

@@ -25,11 +25,10 @@ std::uint64_t random_cursor(std::uint64_t restarts) {
 
 /// The keys of the page that are within `range`, in order.
 std::vector<std::string_view> keys_within(const store::Page& page, const KeyRange& range) {
-  const Column& column = *page.columns[kKeyField];
   std::vector<std::string_view> keys;
-  keys.reserve(column.size());
-  for (std::size_t slot = 0; slot < column.size(); ++slot) {
-    if (column.present[slot] != 0 && range.contains(column.text(slot))) keys.push_back(column.text(slot));
+  keys.reserve(page.slot_count());
+  for (std::size_t slot = 0; slot < page.slot_count(); ++slot) {
+    if (page.holds(slot) && range.contains(page.key(slot))) keys.push_back(page.key(slot));
   }
   if (!std::ranges::is_sorted(keys)) std::ranges::sort(keys);
   return keys;

@@ -1,27 +1,19 @@
 #include "server/sequencer/committed_state.h"
 
 #include "base/record/assert.h"
-#include "format/report_codec/section_codec.h"
+#include "format/report_codec/flat_report.h"
 #include "server/store/sharing.h"
 
 namespace kestrel::sequencer {
 namespace {
 
 /// A spare copy, or a record that only moves to another page, is among the removals too, and is still listed.
-void forget_delisted(const Replaced& replaced, const store::ChannelStores& store, loads::KeyLedger& ledger) {
-  for (const Row& row : replaced.removed) {
+void forget_delisted(const FlatChanges& changes, const store::ChannelStores& store,
+                     loads::KeyLedger& ledger) {
+  for (const Row& row : changes.removed) {
     const auto& key = std::get<std::string>(row[kKeyField]);
     if (!store.has(key)) ledger.forget(loads::key_hash(key));
   }
-}
-
-/// One thread would take long to make and to free the megabytes of a large version's edits, so the next
-/// version overwrites them. What a far larger one has left is given up.
-void keep_for_next(Changes& changes, Replaced& replaced) {
-  const std::size_t most = 16 * (changes.edits.size() + kLeastSharedRecords);
-  changes = {.edits = changes.edits.capacity() <= most ? std::move(changes.edits) : std::vector<Edit>()};
-  replaced = {.edited =
-                  replaced.edited.capacity() <= most ? std::move(replaced.edited) : std::vector<Value>()};
 }
 
 void identify_owners(loads::Sources& sources, const ServerState& state) {
@@ -65,7 +57,7 @@ CommittedState::CommittedState(checkpoint::Checkpoint checkpoint, ForEach for_ea
   identify_owners(checkpoint_.loads.sources, server_state_);
 }
 
-void CommittedState::apply(const Entry& entry, const AroundWrite& around, std::vector<Changes> decoded) {
+void CommittedState::apply(const Entry& entry, const AroundWrite& around, std::vector<FlatChanges> decoded) {
   store::ChannelStores& store = checkpoint_.store;
   if (entry.commit.version != store.version() + 1) throw FormatError("a log entry is out of order");
   const Schema& schema = entry.schema ? *entry.schema : store.schema();
@@ -80,22 +72,19 @@ void CommittedState::apply(const Entry& entry, const AroundWrite& around, std::v
       report_codec::decode_report(schema, entry.channels[channel].changes, changes_[channel], for_each_);
     });
   }
-  const auto write = [&]() -> std::vector<Replaced>& {
+  const auto write = [&] {
     if (entry.schema) {
       part_from_snapshot();
       store.extend_schema(*entry.schema);
     }
-    replaced_.resize(store.channels().size());
     store::share_channels(for_each_, updates, store.channels(), [&](ChannelIndex channel) {
-      replaced_[channel] = store.apply(channel, changes_[channel], for_each_, snapshot_[channel].lock().get(),
-                                       std::move(replaced_[channel]));
+      store.apply(channel, changes_[channel], for_each_, snapshot_[channel].lock().get());
     });
     checkpoint_.loads.apply(entry.loads);
     follow_publishers(checkpoint_.loads.streams, entry, server_state_.silence);
     if (!entry.loads.ledger.sources.empty()) identify_owners(checkpoint_.loads.sources, server_state_);
     checkpoint_.loads.set_time(entry.commit.reading());
-    for (const Replaced& each : replaced_) forget_delisted(each, store, checkpoint_.loads.ledger);
-    return replaced_;
+    for (const FlatChanges& each : changes_) forget_delisted(each, store, checkpoint_.loads.ledger);
   };
   if (around) {
     around(changes_, write);
@@ -103,7 +92,9 @@ void CommittedState::apply(const Entry& entry, const AroundWrite& around, std::v
     write();
   }
   KESTREL_ASSERT(store.version() == entry.commit.version);
-  for (const ChannelIndex channel : store.channels()) keep_for_next(changes_[channel], replaced_[channel]);
+  // The next version is decoded into the memory of the cells.
+  for (FlatChanges& each : changes_)
+    std::tie(each.keys, each.removed) = std::pair<Changes, std::vector<Row>>();
   checkpoint_.time = entry.commit.time;
   server_state_.apply(entry);
 }

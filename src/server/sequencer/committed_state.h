@@ -8,10 +8,11 @@ namespace kestrel::sequencer {
 
 class CommittedState {
  public:
-  /// Is given an entry's decoded changes by channel, and must call `write` once. Only that call changes the
-  /// store and the loads, so this is the place to lock readers out, and to tell the broadcaster.
-  using AroundWrite = std::function<void(std::span<const Changes> changes,
-                                         const std::function<std::vector<Replaced>&()>& write)>;
+  /// Is given an entry's decoded changes by channel, and must call `write` once. That notes in them what they
+  /// replace, and alone changes the store and the loads, so this is the place to lock readers out, and to
+  /// tell the broadcaster.
+  using AroundWrite =
+      std::function<void(std::span<const FlatChanges> changes, const std::function<void()>& write)>;
 
   /// Throws FormatError if the checkpoint's server state cannot be read.
   explicit CommittedState(checkpoint::Checkpoint checkpoint, ForEach for_each = nullptr);
@@ -22,9 +23,9 @@ class CommittedState {
   /// Moves to the next version. Throws FormatError if the entry does not fit, and must then not be used
   /// again.
   /// `decoded` saves decoding the entry's changes, if that has been done already.
-  void apply(const Entry& entry, const AroundWrite& around = nullptr, std::vector<Changes> decoded = {});
+  void apply(const Entry& entry, const AroundWrite& around = nullptr, std::vector<FlatChanges> decoded = {});
   /// The last version's, for their memory.
-  [[nodiscard]] std::vector<Changes> take_spent_changes() { return std::exchange(changes_, {}); }
+  [[nodiscard]] std::vector<FlatChanges> take_spent_changes() { return std::exchange(changes_, {}); }
   /// Goes on as a lineage that has inherited this state.
   void continue_as(Lineage lineage, LineageName name = 0) {
     checkpoint_.lineage = lineage;
@@ -49,8 +50,7 @@ class CommittedState {
   ServerState server_state_;
   ForEach for_each_;
   ByChannel<std::weak_ptr<store::PastVersion>> snapshot_;
-  std::vector<Changes> changes_;    ///< Kept for its memory.
-  std::vector<Replaced> replaced_;  ///< Likewise.
+  std::vector<FlatChanges> changes_;  ///< Kept for its memory.
 };
 
 }  // namespace kestrel::sequencer

@@ -178,7 +178,7 @@ TEST_F(BatchEffort, ANewKeyInEachOfManyFullPagesMovesFewRecords) {
   submit(listing(kPages, 50));
   const Proposal proposal = sequencer.proposal(store, retries, admission, {});
   EXPECT_EQ(proposal.decisions.at(0).receipt.status, Status::kAcknowledged);
-  EXPECT_EQ(proposal.decoded[0].removals.size(), kPages);
+  EXPECT_EQ(proposal.decoded[0].keys.removals.size(), kPages);
 }
 
 TEST_F(BatchEffort, AFullPageTakesAKeyIfAReportHasRoomForOneOfItsRecords) {

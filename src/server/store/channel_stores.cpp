@@ -69,17 +69,21 @@ std::optional<ChannelIndex> ChannelStores::mirror_of(std::string_view key) const
   return coming;
 }
 
-Replaced ChannelStores::apply(ChannelIndex channel, const Changes& changes, const ForEach& for_each,
-                              PastVersion* past, Replaced spent) {
+void ChannelStores::apply(ChannelIndex channel, FlatChanges& changes, const ForEach& for_each,
+                          PastVersion* past) {
   Store& store = stores_[channel];
-  Replaced replaced = past != nullptr ? past->apply(store, changes, for_each, std::move(spent))
-                                      : store.apply(changes, for_each, std::move(spent));
+  past != nullptr ? past->apply(store, changes, for_each) : store.apply(changes, for_each);
   const auto is_spare = [&](const Row& row) {
     return router_.channel_of(std::get<std::string>(row[kKeyField])) != channel;
   };
-  spare_copies_[channel] += std::ranges::count_if(changes.listings, is_spare, &Listing::row);
-  spare_copies_[channel] -= std::ranges::count_if(replaced.removed, is_spare);
-  return replaced;
+  spare_copies_[channel] += std::ranges::count_if(changes.keys.listings, is_spare, &Listing::row);
+  spare_copies_[channel] -= std::ranges::count_if(changes.removed, is_spare);
+}
+
+Replaced ChannelStores::apply(ChannelIndex channel, const Changes& changes) {
+  FlatChanges flat(changes);
+  apply(channel, flat);
+  return flat.replaced();
 }
 
 void ChannelStores::extend_schema(const Schema& schema) {

@@ -48,8 +48,10 @@ class ChannelStores {
 
   /// Store::apply. Call it for every channel, on one thread or on several. `past` follows that store, if
   /// given.
-  Replaced apply(ChannelIndex channel, const Changes& changes, const ForEach& for_each = nullptr,
-                 PastVersion* past = nullptr, Replaced spent = {});
+  void apply(ChannelIndex channel, FlatChanges& changes, const ForEach& for_each = nullptr,
+             PastVersion* past = nullptr);
+  /// The same for those who hold the changes as edits.
+  Replaced apply(ChannelIndex channel, const Changes& changes);
   /// Takes a later version of the schema. A new channel starts empty. Throws FormatError if it has fewer.
   void extend_schema(const Schema& schema);
 

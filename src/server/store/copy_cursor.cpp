@@ -45,7 +45,7 @@ CopyWork CopyCursor::next(const ChannelStores& stores, std::size_t bytes) {
       work.keys.emplace_back(page.key(slot));
       for (const Value& value : page.row(slot))
         taken += plain_bytes(value) * (work.removes ? kWeightOfRemoval : 1);
-      if (taken >= bytes || work.keys.size() * page.columns.size() >= kMostValuesTaken) return work;
+      if (taken >= bytes || work.keys.size() * page.field_count() >= kMostValuesTaken) return work;
     }
     from = page.range.upper;
   }

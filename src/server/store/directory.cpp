@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/record/assert.h"
-
 namespace kestrel::store {
 namespace {
 
@@ -35,36 +33,18 @@ Directory Directory::changed(Pages pages, std::span<const PageNumber> leaving,
   return next;
 }
 
-inline std::size_t Directory::advance(Pages pages, std::string_view key, __uint128_t prefix,
-                                      std::size_t position, std::size_t step) const {
-  const Entry& entry = entries_[position + step];
-  bool at_most = entry.prefix < prefix;
-  if (entry.prefix == prefix) [[unlikely]]
-    at_most = pages[entry.page]->range.lower <= key;
-  // The choice is arithmetic, since a branch here would be mispredicted half the time.
-  return position + step * static_cast<std::size_t>(at_most);
-}
-
 std::size_t Directory::position_for(Pages pages, std::string_view key) const {
   const __uint128_t prefix = prefix_of(key);
   std::size_t position = 0;
-  for (std::size_t span = size(); span > 1; span -= span / 2)
-    position = advance(pages, key, prefix, position, span / 2);
-  return position;
-}
-
-Directory::Found Directory::pages_for(Pages pages, std::span<const std::string_view> keys) const {
-  KESTREL_ASSERT(keys.size() <= kKeysSoughtTogether);
-  std::array<__uint128_t, kKeysSoughtTogether> prefixes{};
-  std::array<std::size_t, kKeysSoughtTogether> positions{};
-  std::ranges::transform(keys, prefixes.begin(), prefix_of);
   for (std::size_t span = size(); span > 1; span -= span / 2) {
-    for (std::size_t at = 0; at < keys.size(); ++at)
-      positions[at] = advance(pages, keys[at], prefixes[at], positions[at], span / 2);
+    const Entry& entry = entries_[position + span / 2];
+    bool at_most = entry.prefix < prefix;
+    if (entry.prefix == prefix) [[unlikely]]
+      at_most = pages[entry.page]->range.lower <= key;
+    // The choice is arithmetic, since a branch here would be mispredicted half the time.
+    position += span / 2 * static_cast<std::size_t>(at_most);
   }
-  Found found{};
-  for (std::size_t at = 0; at < keys.size(); ++at) found[at] = page_at(positions[at]);
-  return found;
+  return position;
 }
 
 bool Directory::meets_neighbours(Pages pages, std::size_t position) const {

@@ -11,8 +11,6 @@ namespace kestrel::store {
 class Directory {
  public:
   using Pages = std::span<const std::shared_ptr<Page>>;
-  static constexpr std::size_t kKeysSoughtTogether = 32;
-  using Found = std::array<PageNumber, kKeysSoughtTogether>;
 
   /// Drops the pages in `leaving`, which is sorted, and then places those in `arriving`.
   [[nodiscard]] Directory changed(Pages pages, std::span<const PageNumber> leaving,
@@ -22,8 +20,6 @@ class Directory {
   [[nodiscard]] PageNumber page_at(std::size_t position) const { return entries_[position].page; }
   /// That of the last page whose lower bound is `key` at most, or 0 if there is none.
   [[nodiscard]] std::size_t position_for(Pages pages, std::string_view key) const;
-  /// The pages at those positions for a few keys. The searches go in step, so that their waits overlap.
-  [[nodiscard]] Found pages_for(Pages pages, std::span<const std::string_view> keys) const;
   /// Whether the page at a position begins where the one before it ends, and ends where the next begins.
   [[nodiscard]] bool meets_neighbours(Pages pages, std::size_t position) const;
 
@@ -32,10 +28,6 @@ class Directory {
     __uint128_t prefix = 0;
     PageNumber page = 0;
   };
-
-  /// One step of a search: `position + step` if that page starts at `key` or below, and else `position`.
-  [[nodiscard]] std::size_t advance(Pages pages, std::string_view key, __uint128_t prefix,
-                                    std::size_t position, std::size_t step) const;
 
   std::vector<Entry> entries_;
 };

@@ -7,6 +7,7 @@
 
 #include "base/os/thread_pool.h"
 #include "base/record/limits.h"
+#include "format/report_codec/flat_report.h"
 #include "format/report_codec/section_codec.h"
 #include "server/store/past_version.h"
 #include "server/store/test_support.h"
@@ -54,9 +55,9 @@ void expect_changes_are_stamped(const store::Store& before, const store::Store& 
     EXPECT_TRUE(page->slot_count() == 0 || page->holds(page->slot_count() - 1));
     for (std::size_t field = 0; const GroupIndex group : after.schema().group_by_field()) {
       const bool same =
-          old != nullptr && old->range == page->range && *old->columns[field] == *page->columns[field];
+          old != nullptr && old->range == page->range && *old->column(field) == *page->column(field);
       EXPECT_TRUE(same || page->changed_at[group] == after.version());
-      EXPECT_EQ(page->columns[field++]->size(), page->slot_count());
+      EXPECT_EQ(page->column(field++)->size(), page->slot_count());
     }
   }
 }
@@ -65,8 +66,8 @@ void expect_same_page(const store::Page* page, const store::Page* expected, Vers
   ASSERT_EQ(page == nullptr, expected == nullptr);
   if (page == nullptr) return;
   EXPECT_EQ(page->range, expected->range);
-  for (std::size_t field = 0; field < expected->columns.size(); ++field)
-    EXPECT_TRUE(*page->columns.at(field) == *expected->columns[field]);
+  for (std::size_t field = 0; field < expected->field_count(); ++field)
+    EXPECT_TRUE(*page->column(field) == *expected->column(field));
   for (std::size_t group = 0; group < expected->changed_at.size(); ++group)
     EXPECT_TRUE(page->changed_at.at(group) == expected->changed_at[group] ||
                 page->changed_at[group] == version);
@@ -152,13 +153,14 @@ TEST_P(ModelTest, StoreEqualsAMapOfRowsAtEveryVersion) {
       add_to_both(planner, random_batch(step / 30 % 2 == 1));
     const store::Plan plan = planner.plan();
 
-    Changes decoded;
+    FlatChanges decoded;
     report_codec::decode_report(
         store.schema(), report_codec::encode_report(store.schema(), plan.changes, plan.previous), decoded);
-    const Replaced replaced = store.apply(decoded, pool_.as_for_each());
+    store.apply(decoded, pool_.as_for_each());
+    const Replaced replaced = decoded.replaced();
 
     EXPECT_EQ(replaced.edited, plan.previous);
-    for (std::size_t index = 0; const RecordId id : decoded.removals)
+    for (std::size_t index = 0; const RecordId id : decoded.keys.removals)
       EXPECT_EQ(replaced.removed[index++], snapshot.row(id));
     EXPECT_TRUE(contents(store) == model_);
     EXPECT_TRUE(contents(snapshot) == model_before);
@@ -184,7 +186,8 @@ TEST_P(ModelTest, APastVersionGivesItsPagesWhateverFollows) {
         }
         store::Planner planner(store);
         planner.add(batch);
-        past.apply(store, planner.plan().changes, pool_.as_for_each());
+        FlatChanges changes = planner.plan().changes;
+        past.apply(store, changes, pool_.as_for_each());
       }
       if (below(100) == 0) past.part();
       expect_same_page(past.take_page().get(), expected.peek(number), expected.version());
@@ -192,16 +195,17 @@ TEST_P(ModelTest, APastVersionGivesItsPagesWhateverFollows) {
   }
 }
 
-TEST(PastVersion, MakesTheStoreCopyNoColumnUntilItHasKeptTooMuch) {
+TEST(PastVersion, MakesTheStoreCopyNoPageUntilItHasKeptTooMuch) {
   constexpr std::size_t kRecords = 1000;
   store::Store store = loaded_store(kRecords);
   store::PastVersion past(store);
-  const auto column = [&] { return store.peek(0)->columns[kBid].get(); };
-  const Column* const first = column();
+  const store::Page* const first = store.peek(0);
   std::int64_t versions = 0;
-  while (column() == first && versions < 10'000)
-    past.apply(store,
-               {.edits = {{.id = store.find(numbered_key(0)).value(), .field = kBid, .value = ++versions}}});
+  while (store.peek(0) == first && versions < 10'000) {
+    FlatChanges changes =
+        Changes{.edits = {{.id = store.find(numbered_key(0)).value(), .field = kBid, .value = ++versions}}};
+    past.apply(store, changes);
+  }
   EXPECT_GT(versions, kRecords / 2);
   EXPECT_LT(versions, kRecords * 2);
   EXPECT_EQ(past.take_page()->row(0)[kBid], Value(std::int64_t{0}));
@@ -210,8 +214,8 @@ TEST(PastVersion, MakesTheStoreCopyNoColumnUntilItHasKeptTooMuch) {
 TEST(PastVersion, GivesNoPageOfAStoreThatAVersionHasRuined) {
   store::Store store = loaded_store(10);
   store::PastVersion past(store);
-  const Changes misfit{
-      .edits = {{.id = 0, .field = kBid, .value = std::int64_t{7}}, {.id = 200, .field = kBid}}};
+  FlatChanges misfit =
+      Changes{.edits = {{.id = 0, .field = kBid, .value = std::int64_t{7}}, {.id = 200, .field = kBid}}};
   EXPECT_THROW(past.apply(store, misfit), FormatError);
   EXPECT_THROW(past.take_page(), FormatError);
 }
@@ -230,7 +234,10 @@ TEST(SharedWork, ThreadsMakeTheSameVersionAsOneDoes) {
     planner.add(batch);
     const store::Plan plan = planner.plan();
     const Bytes coded = report_codec::encode_report(store.schema(), plan.changes, plan.previous, for_each);
-    return std::pair(coded, store.apply(plan.changes, for_each).edited);
+    FlatChanges changes;
+    report_codec::decode_report(store.schema(), coded, changes, for_each);
+    store.apply(changes, for_each);
+    return std::pair(coded, changes.replaced().edited);
   };
   const auto expected = commit(alone, nullptr);
   ASSERT_GE(expected.second.size(), kLeastSharedRecords * kUsualEditsInRecord);

@@ -2,71 +2,87 @@
 
 #include <algorithm>
 
-#include "server/store/prefetch.h"
+#include "base/record/prefetch.h"
 
 namespace kestrel::store {
-namespace {
 
-/// Where this thread keeps the last column like this one, if every row has the same short value.
-std::shared_ptr<const Column>* place_of_uniform(const Column& column) {
-  constexpr std::size_t kLongestText = 32;
-  thread_local std::array<std::shared_ptr<const Column>, 251> recent;
-  const ValueView value = ValueView::in(column, 0);
-  for (std::size_t row = 1; row < column.size(); ++row) {
-    if (ValueView::in(column, row) != value) return nullptr;
+std::shared_ptr<const Column> Page::column(std::size_t field) const {
+  if (columns_[field]) return columns_[field];
+  auto column = std::make_shared<Column>(field == kKeyField);
+  column->grow(slot_count_);
+  std::uint8_t* const present = column->present.data();
+  std::int64_t* const numbers = column->numbers.data();
+  const std::size_t slots = slot_count_;
+  if (field != kKeyField) {
+    const std::size_t place = places_[field];
+    for (std::size_t slot = 0; slot < slots; ++slot) numbers[slot] = number(slot, place);
+    for (std::size_t slot = 0; slot < slots; ++slot) present[slot] = has_number(slot, place) ? 1 : 0;
+    return column;
   }
-  const std::uint64_t hash = quick_hash(value.text()) ^ static_cast<std::uint64_t>(column.numbers.front());
-  return value.text().size() <= kLongestText ? &recent[hash % recent.size()] : nullptr;
+  std::string& characters = column->characters;
+  characters.resize(slots * longest_key_);
+  std::size_t end = 0;
+  for (std::size_t slot = 0; slot < slots; ++slot) {
+    present[slot] = holds(slot) ? 1 : 0;
+    end += key(slot).copy(&characters[end], longest_key_);
+    numbers[slot] = static_cast<std::int64_t>(end);
+  }
+  characters.resize(end);
+  return column;
 }
 
-}  // namespace
+ValueView Page::value_elsewhere(std::size_t slot, std::size_t field) const {
+  if (field != kKeyField) return ValueView::in(*columns_[field], slot);
+  return holds(slot) ? ValueView(key(slot)) : ValueView();
+}
 
-std::size_t Page::record_count() const { return kSlotsPerPage - std::ranges::count(key_tags, 0); }
-
-std::optional<std::size_t> Page::find(std::string_view wanted) const {
-  const std::uint8_t tag = key_tag(wanted);
-  for (std::size_t slot = next_tagged(tag); slot < kSlotsPerPage; slot = next_tagged(tag, slot + 1)) {
-    if (key(slot) == wanted) return slot;
-  }
-  return std::nullopt;
+Value Page::get(std::size_t slot, std::size_t field) const {
+  Value copy;
+  if (slot < slot_count_) value(slot, field).copy_to(copy);
+  return copy;
 }
 
 Row Page::row(std::size_t slot) const {
-  Row values;
-  if (!holds(slot)) return values;
-  prefetch_row(*this, slot);
-  values.reserve(columns.size());
-  for (const auto& column : columns) values.push_back(column->get(slot));
+  if (!holds(slot)) return {};
+  for (std::size_t field = 0; field < field_count(); ++field) fetch_row_or_column(slot, field);
+  for (std::size_t field = 0; field < field_count(); ++field) fetch_from_column(slot, field);
+  Row values(field_count());
+  for (std::size_t field = 0; field < values.size(); ++field) value(slot, field).copy_to(values[field]);
   return values;
 }
 
-std::uint8_t key_tag(std::string_view key) { return key_tag(quick_hash(key)); }
-
-const std::shared_ptr<const Column>& blank_column(bool textual, std::size_t rows) {
-  static const auto kBlanks = [] {
-    std::array<std::shared_ptr<const Column>, 2 * (kSlotsPerPage + 1)> blanks;
-    for (std::size_t index = 0; index < blanks.size(); ++index) {
-      auto column = std::make_shared<Column>(index % 2 == 1);
-      column->grow(index / 2);
-      blanks[index] = std::move(column);
-    }
-    return blanks;
-  }();
-  return kBlanks.at(2 * rows + (textual ? 1 : 0));
+std::size_t Page::plain_bytes() const {
+  std::size_t bytes = 0;
+  for (const auto& column : columns_) {
+    if (!column) continue;
+    bytes += column->textual ? column->characters.size()
+                             : sizeof(std::int64_t) * std::ranges::count(column->present, 1);
+  }
+  for (std::size_t slot = 0; slot < slot_count_; ++slot) {
+    bytes += key(slot).size();
+    for (const std::uint8_t bits : std::span(head(slot), key_at_))
+      bytes += sizeof(std::int64_t) * std::popcount(bits);
+  }
+  return bytes;
 }
 
-std::shared_ptr<const Column> share_column(Column column) {
-  if (std::ranges::find(column.present, 1) == column.present.end()) {
-    return blank_column(column.textual, column.size());
-  }
-  std::shared_ptr<const Column>* const kept = place_of_uniform(column);
-  if (kept != nullptr && *kept && **kept == column) return *kept;
-  column.present.shrink_to_fit();
-  column.numbers.shrink_to_fit();
-  column.characters.shrink_to_fit();
-  std::shared_ptr<const Column> shared = std::make_shared<Column>(std::move(column));
-  if (kept != nullptr) *kept = shared;
-  return shared;
+void Page::fetch_page() const {
+  const auto* const start = reinterpret_cast<const std::uint8_t*>(this);
+  for (const std::size_t line : {0, 1, 2}) fetch(start + line * kLineBytes);
+}
+
+void Page::fetch_from_column(std::size_t slot, std::size_t field) const {
+  const Column* const column = columns_[field].get();
+  if (column == nullptr) return;
+  fetch(&column->numbers[slot]);
+  fetch(&column->present[slot]);
+}
+
+ColumnRefs ColumnPool::columns_of(const Page& page, std::span<const FieldIndex> fields) {
+  ColumnRefs columns;
+  columns.reserve(fields.size());
+  for (const FieldIndex field : fields) columns.push_back(column_of(page, field));
+  return columns;
 }
 
 std::string bound_between(std::string_view below, std::string_view above) {

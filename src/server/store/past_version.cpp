@@ -5,13 +5,12 @@
 
 #include "base/record/assert.h"
 #include "base/record/limits.h"
-#include "server/store/page_writes.h"
 #include "server/store/sharing.h"
 
 namespace kestrel::store {
 namespace {
 
-/// Once the replaced values of a page take this much, copying its columns that change is about as cheap.
+/// Once the replaced values of a page take this much, copying it is about as cheap.
 constexpr std::size_t kMostUndoBytesOfPage = 8000;
 
 }  // namespace
@@ -42,39 +41,38 @@ void PastVersion::part() {
   share_all();
 }
 
-Replaced PastVersion::apply(Store& store, const Changes& changes, const ForEach& for_each, Replaced spent) {
+void PastVersion::apply(Store& store, FlatChanges& changes, const ForEach& for_each) {
   std::unique_lock lock(mutex_);
   if (store_ == nullptr) {
     lock.unlock();
-    return store.apply(changes, for_each, std::move(spent));
+    return store.apply(changes, for_each);
   }
   KESTREL_ASSERT(&store == store_);
-  for (const RangeChange& change : changes.range_changes) share(change.page);
-  for (const RecordId id : changes.removals) share(page_of(id));
-  for (const Listing& listing : changes.listings) share(page_of(listing.id));
+  for (const RangeChange& change : changes.keys.range_changes) share(change.page);
+  for (const RecordId id : changes.keys.removals) share(page_of(id));
+  for (const Listing& listing : changes.keys.listings) share(page_of(listing.id));
   ruined_ = true;
-  Replaced replaced = store.apply(changes, for_each, std::move(spent));
-  keep_replaced(changes.edits, replaced.edited, for_each);
+  store.apply(changes, for_each);
+  share_runs(for_each, changes, [this](const CellList& run) { keep_replaced(run); });
   ruined_ = false;
-  return replaced;
 }
 
-void PastVersion::keep_replaced(std::span<const Edit> edits, std::span<const Value> replaced,
-                                const ForEach& for_each) {
+void PastVersion::keep_replaced(const CellList& run) {
   static_assert(kSlotsPerPage <= 256 && kMaxFields <= 256);
-  share_edits(for_each, edits, [&](std::size_t begin, std::size_t end) {
-    for (std::size_t at = begin; at < end; ++at) {
-      const PageNumber page = page_of(edits[at].id);
-      if (!follows(page)) continue;
-      Bytes& undo = undo_[page];
-      undo.push_back(static_cast<std::uint8_t>(slot_of(edits[at].id)));
-      undo.push_back(static_cast<std::uint8_t>(edits[at].field));
-      Writer out(undo);
-      write_value(out, replaced[at]);
-      if (undo.size() > kMostUndoBytesOfPage && (at + 1 == end || page_of(edits[at + 1].id) != page))
-        share(page);
-    }
-  });
+  const std::vector<EditCell>& cells = run.cells;
+  for (std::size_t at = 0; at < cells.size(); ++at) {
+    const PageNumber page = page_of(cells[at].id);
+    if (!follows(page)) continue;
+    Bytes& undo = undo_[page];
+    undo.push_back(static_cast<std::uint8_t>(slot_of(cells[at].id)));
+    undo.push_back(static_cast<std::uint8_t>(cells[at].field));
+    Value old;
+    run.old_of(cells[at]).copy_to(old);
+    Writer out(undo);
+    write_value(out, old);
+    if (undo.size() > kMostUndoBytesOfPage && (at + 1 == cells.size() || page_of(cells[at + 1].id) != page))
+      share(page);
+  }
 }
 
 PagePointer PastVersion::take_page() {
@@ -94,8 +92,7 @@ PagePointer PastVersion::take_page() {
     edits.push_back({.id = record_id(number, in.fixed<std::uint8_t>()),
                      .field = in.fixed<std::uint8_t>(),
                      .value = read_value(in)});
-  for (const Edit& edit : edits | std::views::reverse)
-    set_value(*page, slot_of(edit.id), edit.field, edit.value);
+  for (const Edit& edit : edits | std::views::reverse) page->set(slot_of(edit.id), edit.field, edit.value);
   // A group that was edited since may have last changed earlier than this, but is stamped again on replay.
   for (Version& changed_at : page->changed_at) changed_at = std::min(changed_at, version_);
   return page;

@@ -7,7 +7,7 @@
 
 namespace kestrel::store {
 
-/// A copy of the store would share its columns, so the next versions would have to copy one for nearly every
+/// A copy of the store would share its pages, so the next versions would have to copy one for nearly every
 /// edit. This keeps the values that the edits replace instead, and puts them back as each page is taken. One
 /// thread may take pages while another calls the rest.
 class PastVersion {
@@ -20,8 +20,7 @@ class PastVersion {
   [[nodiscard]] PageNumber page_count() const { return page_count_; }
 
   /// Store::apply.
-  Replaced apply(Store& store, const Changes& changes, const ForEach& for_each = nullptr,
-                 Replaced spent = {});
+  void apply(Store& store, FlatChanges& changes, const ForEach& for_each = nullptr);
   /// Shares the pages that are still to be taken, and needs the store no more.
   void part();
 
@@ -34,7 +33,7 @@ class PastVersion {
   [[nodiscard]] bool follows(PageNumber page) const;
   void share(PageNumber page);
   void share_all();
-  void keep_replaced(std::span<const Edit> edits, std::span<const Value> replaced, const ForEach& for_each);
+  void keep_replaced(const CellList& run);
 
   const Schema schema_;
   const Version version_;

@@ -33,12 +33,7 @@ static_assert(kMovedBytes >= kMaxRecordBytes && kMostRecordsAfterMerge < kSlotsP
 std::string_view key_of(const Row& row) { return std::get<std::string>(row[kKeyField]); }
 
 std::size_t mean_record_bytes(const Page& page) {
-  std::size_t bytes = 0;
-  for (const auto& column : page.columns) {
-    bytes += column->textual ? column->characters.size()
-                             : sizeof(std::int64_t) * std::ranges::count(column->present, 1);
-  }
-  return 1 + bytes / std::max<std::size_t>(1, page.record_count());
+  return 1 + page.plain_bytes() / std::max<std::size_t>(1, page.record_count());
 }
 
 bool is_out_of_order(const Page& page) {
@@ -66,8 +61,8 @@ Placement::PagePlan& Placement::plan_for(PageNumber number) {
   const auto [place, fresh] = pages_.try_emplace(number);
   PagePlan* page = &place->second;
   if (fresh) {
-    *page = {store_.peek(number), number, store_.peek(number)->range};
-    for (std::size_t slot = 0; slot < kSlotsPerPage; ++slot) page->staying[slot] = page->stored->holds(slot);
+    const Page& stored = *store_.peek(number);
+    *page = {&stored, number, stored.range, stored.used_slots()};
   }
   while (page->merged_into != nullptr) page = page->merged_into;
   return *page;
@@ -198,8 +193,8 @@ void Placement::split(PagePlan& page, bool ascending) {
   std::ranges::sort(rows, {}, key_of);
   std::vector<bool> resident;
   for (const Row& row : rows) {
-    const std::optional<std::size_t> slot = page.stored->find(key_of(row));
-    resident.push_back(slot && page.staying[*slot]);
+    const std::optional<RecordId> id = store_.find(key_of(row));
+    resident.push_back(id && page_of(*id) == page.number && page.staying[slot_of(*id)]);
   }
   const Split cut = choose_split(resident, ascending, most_split_bytes_ / mean_record_bytes(*page.stored));
 
@@ -218,7 +213,7 @@ void Placement::split(PagePlan& page, bool ascending) {
   for (std::size_t index = 0; index < rows.size(); ++index) {
     const bool kept = index >= cut.kept.begin && index < cut.kept.end;
     if (kept && !resident[index]) page.arrivals.push_back(std::move(rows[index]));
-    if (!kept && resident[index]) rows[index] = lift(page, *page.stored->find(key_of(rows[index])));
+    if (!kept && resident[index]) rows[index] = lift(page, slot_of(store_.find(key_of(rows[index])).value()));
   }
   for (std::size_t index = 0; const Piece piece : cut.opened) {
     open_page(std::move(ranges[index++]), std::span(rows).subspan(piece.begin, piece.end - piece.begin));

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/record/by_channel.h"
-#include "base/record/changes.h"
+#include "base/record/cells.h"
 #include "base/record/for_each.h"
 
 namespace kestrel::store {
@@ -19,18 +19,11 @@ inline void share_channels(const ForEach& for_each, std::size_t records, Channel
   share_out(for_each, records, count, [&](std::size_t index) { task(listed[index]); });
 }
 
-/// Gives each task the places in `edits` where a run of whole pages begins and ends.
-inline void share_edits(const ForEach& for_each, std::span<const Edit> edits,
-                        const std::function<void(std::size_t begin, std::size_t end)>& task) {
-  constexpr std::size_t kEditsInShare = 2048;
-  const std::size_t shares = edits.size() / kEditsInShare + 1;
-  const auto start_of = [&](std::size_t share) {
-    std::size_t at = edits.size() * share / shares;
-    while (at > 0 && at < edits.size() && page_of(edits[at].id) == page_of(edits[at - 1].id)) ++at;
-    return at;
-  };
-  share_out(for_each, edits.size() / kUsualEditsInRecord, shares,
-            [&](std::size_t share) { task(start_of(share), start_of(share + 1)); });
+/// Likewise for each run of cells.
+inline void share_runs(const ForEach& for_each, FlatChanges& changes,
+                       const std::function<void(CellList&)>& task) {
+  share_out(for_each, changes.cell_count() / kUsualEditsInRecord, changes.runs.size(),
+            [&](std::size_t run) { task(changes.runs[run]); });
 }
 
 }  // namespace kestrel::store

@@ -6,6 +6,7 @@
 #include "base/record/for_each.h"
 #include "base/record/schema.h"
 #include "server/store/directory.h"
+#include "server/store/key_index.h"
 
 namespace kestrel::store {
 
@@ -13,6 +14,8 @@ namespace kestrel::store {
 /// that another thread may read.
 class Store {
  public:
+  static constexpr RecordId kUnstored = UINT32_MAX;
+
   /// One empty page that owns every key.
   explicit Store(Schema schema, Version version = 0);
   /// From pages by number, null where closed. Throws FormatError if they break the rules of a store.
@@ -35,24 +38,33 @@ class Store {
   }
   /// The live page whose range holds `key`.
   [[nodiscard]] PageNumber page_for(std::string_view key) const;
-  [[nodiscard]] Directory::Found pages_for(std::span<const std::string_view> keys) const {
-    return directory_->pages_for(pages_, keys);
-  }
   /// The live page whose range holds the keys just below `key`, which must not be empty.
   [[nodiscard]] PageNumber page_below(std::string_view key) const;
 
   [[nodiscard]] std::optional<RecordId> find(std::string_view key) const;
+  /// The key's id, if it is stored. Otherwise it is kUnstored, or seldom another key's id, which is then
+  /// always the same one. It usually reads no page. `hash` is the key's quick_hash.
+  [[nodiscard]] RecordId likely_id(std::string_view key, std::uint64_t hash) const {
+    const std::span<const KeyIndex::Entry> found = index_.candidates(hash);
+    return found.size() == 1 && !index_.may_lack(hash) ? found.front().id
+                                                       : find(key, hash).value_or(kUnstored);
+  }
+  [[nodiscard]] const KeyIndex& index() const { return index_; }
   /// Empty if the slot is.
   [[nodiscard]] Row row(RecordId id) const;
 
   /// Moves to the next version. Changes that do not fit this one are a FormatError, and ruin the store.
-  /// The result takes over the memory of `spent`.
-  Replaced apply(const Changes& changes, const ForEach& for_each = nullptr, Replaced spent = {});
+  /// It notes in them what they replace.
+  void apply(FlatChanges& changes, const ForEach& for_each = nullptr);
+  /// The same for those who hold the changes as edits.
+  Replaced apply(const Changes& changes);
   /// Takes a later version of the schema. Its new groups count as changed at the next version.
   void extend_schema(Schema schema);
 
  private:
+  [[nodiscard]] std::optional<RecordId> find(std::string_view key, std::uint64_t hash) const;
   void adopt(PageNumber number);
+  void index_key(RecordId id, std::string_view key, std::uint64_t hash);
   Page& writable_page(PageNumber number);
   /// The same, for a change that every group feels.
   Page& reshaped_page(PageNumber number);
@@ -62,8 +74,8 @@ class Store {
   void check_bounds(std::size_t position) const;
   Row remove(RecordId id);
   void list(const Listing& listing);
-  void edit_all(std::span<const Edit> edits, std::span<Value> replaced, const ForEach& for_each);
-  void edit(const Edit& edit, Value& replaced);
+  void prefetch(std::span<const EditCell> cells) const;
+  void edit_all(CellList& run);
 
   std::shared_ptr<const Schema> schema_;
   std::vector<GroupIndex> group_by_field_;
@@ -71,6 +83,7 @@ class Store {
   std::size_t record_count_ = 0;
   std::vector<std::shared_ptr<Page>> pages_;
   std::shared_ptr<const Directory> directory_;
+  KeyIndex index_;
 };
 
 }  // namespace kestrel::store

@@ -1,5 +1,7 @@
 #include "server/store/store_builder.h"
 
+#include <utility>
+
 #include "base/record/limits.h"
 #include "base/record/text.h"
 #include "server/store/record_checks.h"
@@ -15,7 +17,7 @@ void StoreBuilder::add(const Row& row) {
   check_record_size(row);
   check_order(key);
 
-  if (pages_.empty()) start_page("");
+  if (columns_.empty()) start_page("");
   if (columns_[kKeyField].size() == kLoadedSlotsPerPage) {
     const std::string bound = bound_between(last_key_, key);
     end_page(bound);
@@ -27,15 +29,17 @@ void StoreBuilder::add(const Row& row) {
 }
 
 void StoreBuilder::append(StoreBuilder later) {
-  if (!pages_.empty()) {
-    Page& next = *later.pages_.front();
-    const std::string_view key = later.pages_.size() > 1 ? next.key(0) : later.columns_[kKeyField].text(0);
+  if (!columns_.empty()) {
+    const bool has_whole_page = !later.pages_.empty();
+    const std::string_view key =
+        has_whole_page ? later.pages_.front()->key(0) : later.columns_[kKeyField].text(0);
     check_order(key);
-    next.range.lower = bound_between(last_key_, key);
-    end_page(next.range.lower);
+    end_page((has_whole_page ? later.pages_.front()->range.lower : later.lower_) =
+                 bound_between(last_key_, key));
   }
   pages_.insert(pages_.end(), later.pages_.begin(), later.pages_.end());
   columns_ = std::move(later.columns_);
+  lower_ = std::move(later.lower_);
   last_key_ = std::move(later.last_key_);
 }
 
@@ -44,16 +48,14 @@ void StoreBuilder::check_order(std::string_view key) const {
 }
 
 Store StoreBuilder::finish() {
-  if (pages_.empty()) return Store(schema_);
+  if (columns_.empty()) return Store(schema_);
   end_page(std::nullopt);
   return {schema_, 0, std::move(pages_)};
 }
 
 void StoreBuilder::start_page(std::string lower) {
   if (pages_.size() == kMaxPages) throw InputError("the feed has no room for more keys");
-  Page& page = *pages_.emplace_back(std::make_shared<Page>());
-  page.range.lower = std::move(lower);
-  page.changed_at.resize(schema_.groups.size());
+  lower_ = std::move(lower);
   columns_.clear();
   for (std::size_t field = 0; field < schema_.fields.size(); ++field) {
     Column& column = columns_.emplace_back(holds_text(schema_, field));
@@ -63,13 +65,10 @@ void StoreBuilder::start_page(std::string lower) {
 }
 
 void StoreBuilder::end_page(std::optional<std::string> upper) {
-  Page& page = *pages_.back();
-  page.range.upper = std::move(upper);
-  const std::size_t rows = columns_[kKeyField].size();
-  for (Column& column : columns_) {
-    column.grow(rows);
-    page.columns.push_back(share_column(std::move(column)));
-  }
+  for (Column& column : columns_) column.grow(columns_[kKeyField].size());
+  Page& page = *pages_.emplace_back(std::make_shared<Page>(std::exchange(columns_, {})));
+  page.range = {lower_, std::move(upper)};
+  page.changed_at.resize(schema_.groups.size());
 }
 
 void ChannelsBuilder::add(const Row& row) {

@@ -23,8 +23,9 @@ class StoreBuilder {
   void end_page(std::optional<std::string> upper);
 
   Schema schema_;
-  std::vector<std::shared_ptr<Page>> pages_;
-  std::vector<Column> columns_;  ///< Those of the last page.
+  std::vector<std::shared_ptr<Page>> pages_;  ///< All but the last.
+  std::vector<Column> columns_;               ///< Those of the last page, if there is one.
+  std::string lower_;                         ///< Its bound.
   std::string last_key_;
 };
 

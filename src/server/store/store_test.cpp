@@ -6,13 +6,13 @@
 namespace kestrel::store_testing {
 namespace {
 
-TEST(Store, AnEditCopiesOnlyItsColumnAndStampsOnlyItsGroup) {
+TEST(Store, AnEditCopiesNoOtherColumnAndStampsOnlyItsGroup) {
   store::Store store = loaded_store(10);
   const store::PagePointer before = store.page(0);
   commit(store, {set_bid(numbered_key(3), 99)});
-  EXPECT_EQ(before->columns[kBid]->get(3), Value(3));
-  EXPECT_EQ(store.page(0)->columns[kBid]->get(3), Value(99));
-  EXPECT_EQ(store.page(0)->columns[kName], before->columns[kName]);
+  EXPECT_EQ(before->get(3, kBid), Value(3));
+  EXPECT_EQ(store.page(0)->get(3, kBid), Value(99));
+  EXPECT_EQ(store.page(0)->column(kName), before->column(kName));
   EXPECT_EQ(store.page(0)->changed_at, (std::vector<Version>{0, 1, 0}));
 }
 
@@ -21,22 +21,44 @@ TEST(Store, PagesShareAUniformColumnUntilOneIsWritten) {
   for (std::size_t number = 0; number < 3 * kLoadedSlotsPerPage; ++number)
     builder.add({numbered_key(number), 7, 7, number + 1 < 3 * kLoadedSlotsPerPage ? "USD" : "EUR"});
   store::Store store = builder.finish();
-  EXPECT_EQ(store.page(0)->columns[kName], store.page(1)->columns[kName]);
-  EXPECT_EQ(store.page(0)->columns[kBid], store.page(2)->columns[kAsk]);
+  EXPECT_EQ(store.page(0)->column(kName), store.page(1)->column(kName));
+  EXPECT_EQ(store.page(0)->column(kBid), store.page(2)->column(kAsk));
   commit(store, {{.key = numbered_key(0), .fields = {{kBid, 8}, {kName, "GBP"}}}});
   EXPECT_EQ(store.row(0), (Row{numbered_key(0), 8, 7, "GBP"}));
   EXPECT_EQ(store.row(record_id(1, 0)), (Row{numbered_key(kLoadedSlotsPerPage), 7, 7, "USD"}));
   EXPECT_EQ(store.row(record_id(2, kLoadedSlotsPerPage - 1))[kName], Value("EUR"));
 }
 
-TEST(Store, NothingOfASpentResultShowsInTheNext) {
+TEST(Store, NumbersThatStartBlankOrAlikeMoveIntoTheRowsAFewPagesAtATime) {
+  constexpr std::size_t kPages = 20;
+  store::Store store = loaded_store(kPages * kLoadedSlotsPerPage);
+  const auto pages_with_ask_in_rows = [&] {
+    std::size_t count = 0;
+    for (PageNumber page = 0; page < kPages; ++page) count += store.peek(page)->is_in_rows(kAsk) ? 1 : 0;
+    return count;
+  };
+  EXPECT_TRUE(store.peek(0)->is_in_rows(kBid));
+  EXPECT_EQ(pages_with_ask_in_rows(), 0);
+  for (std::size_t round = 0; round < kPages; ++round) {
+    Changes changes;
+    for (PageNumber page = 0; page < kPages; ++page)
+      changes.edits.push_back({record_id(page, round), kAsk, false, page});
+    store.apply(changes);
+    EXPECT_EQ(pages_with_ask_in_rows(), round + 1);
+  }
+  for (std::size_t slot = 0; slot <= kPages; ++slot)
+    EXPECT_EQ(store.row(record_id(7, slot))[kAsk], slot < kPages ? Value(7) : Value());
+}
+
+TEST(Store, NothingThatChangesReplacedEarlierShowsWhenTheyAreApplied) {
   const store::Store store = loaded_store(10);
   const Changes changes{.edits = {{1, kBid, true, 5}, {1, kAsk, false, 6}, {1, kName, false, "new"}}};
   for (const Value& stale : {Value(), Value(9), Value("stale")}) {
     store::Store copy = store;
-    const Replaced replaced = copy.apply(changes, nullptr, {{{"A"}}, std::vector(4, stale)});
-    EXPECT_EQ(replaced.edited, (std::vector<Value>{1, Value(), "Name 1"}));
-    EXPECT_TRUE(replaced.removed.empty());
+    FlatChanges flat(changes, {{{"A"}}, std::vector(3, stale)});
+    copy.apply(flat);
+    EXPECT_EQ(flat.replaced().edited, (std::vector<Value>{1, Value(), "Name 1"}));
+    EXPECT_TRUE(flat.removed.empty());
   }
 }
 
@@ -77,6 +99,9 @@ TEST(Store, RefusesChangesThatDoNotFit) {
       {.listings = {{0, {"A"}}}},
       {.listings = {{kFree, {numbered_key(1)}}}},
       {.listings = {{kFree, {"Z"}}}},
+      {.listings = {{kFree, {std::string(kMaxKeyBytes + 1, 'A')}}}},
+      {.edits = {{0, kBid, false, "text"}}},
+      {.edits = {{0, kName, false, 1}}},
       {.edits = {{kFree, kBid, false, 1}}},
       {.edits = {{0, kKeyField, false, "A"}}},
       {.edits = {{0, kAsk, true, 1}}},

@@ -56,8 +56,8 @@ class Transmitter {
   /// Airs a version's reports at once, if they do not depend on its being applied. Call apply() next.
   void announce(const Committed& version);
   /// `write` moves the stores to that version.
-  void apply(const Committed& version, std::span<const Changes> changes,
-             const std::function<std::vector<Replaced>&()>& write);
+  void apply(const Committed& version, std::span<const FlatChanges> changes,
+             const std::function<void()>& write);
   /// What the next entry needs to know of the air.
   struct Room {
     ByChannel<Bytes> bookmarks;

@@ -58,10 +58,9 @@ class TransmitterTest : public testing::Test {
   void commit_nothing(const std::function<void()>& meanwhile = [] {}) {
     const Transmitter::Committed version{{{.version = store.version() + 1}}, {{}}, time};
     transmitter.announce(version);
-    std::vector<Replaced> replaced;
-    transmitter.apply(version, std::array<Changes, 1>(), [&]() -> std::vector<Replaced>& {
+    transmitter.apply(version, std::array<FlatChanges, 1>(), [&] {
       std::jthread(meanwhile).join();
-      return replaced = {store.apply(0, {})};
+      store.apply(0, Changes());
     });
   }
 

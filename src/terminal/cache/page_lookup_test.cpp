@@ -18,8 +18,9 @@ constexpr PageNumber kMissingPage = 5;
 void air_pages(const store::Store& store, PageReader& reader, PageCache& pages) {
   for (std::size_t index = 0; index < store.schema().groups.size(); ++index) {
     const auto group = static_cast<GroupIndex>(index);
+    store::ColumnPool pool;
     const auto columns = [&](PageNumber page) {
-      return broadcast::columns_of(*store.peek(page), store.schema().groups[group]);
+      return pool.columns_of(*store.peek(page), store.schema().groups[group]);
     };
     const auto trained = page_training::train_page_codec(
         store.schema().fields_of(group), {columns(0), columns(1)}, page_training::budget_of(group), 4000);

@@ -29,7 +29,8 @@ TEST(Recoder, LeavesAPageThatHasAiredSinceItBegan) {
     offset += size;
   }
   PageCache pages(layout, reader, rings, 1'000'000);
-  const auto columns = broadcast::columns_of(*store.peek(0), schema->groups[kGroup]);
+  store::ColumnPool pool;
+  const auto columns = pool.columns_of(*store.peek(0), schema->groups[kGroup]);
   const broadcast::GroupModel model{kGroup,
                                     page_training::train_page_codec(schema->fields_of(kGroup), {columns},
                                                                     page_training::budget_of(kGroup), 4000)};

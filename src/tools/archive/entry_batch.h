@@ -21,14 +21,13 @@ class EntryBatch {
  private:
   /// Gives the last version the edits of all, by page and then by version. It drops those of a record that is
   /// later removed, since one that moves is listed whole.
-  void gather_edits(ChannelIndex channel, std::vector<Edit> gathered);
+  void gather_edits(ChannelIndex channel);
 
   sequencer::CommittedState& state_;
   ForEach for_each_;
   std::vector<sequencer::Entry> entries_;  ///< All under the state's schema.
   std::size_t change_bytes_ = 0;
-  std::vector<std::vector<Changes>> decoded_;  ///< By entry, and then by channel.
-  std::vector<Changes> spent_;                 ///< Kept for its memory.
+  std::vector<std::vector<FlatChanges>> decoded_;  ///< By entry, and then by channel.
 };
 
 }  // namespace kestrel::archive
