@@ -103,7 +103,7 @@ class SharedLink : public testing::Test {
     sequencer::Admission admission{air.link.room, air.link.largest};
     for (const ChannelIndex channel : stores->channels())
       admission.channels[channel] = {air.channels[channel].room, air.channels[channel].largest};
-    const sequencer::Proposal proposal = sequencer_.proposal(*stores, {}, admission, now);
+    sequencer::Proposal proposal = sequencer_.proposal(*stores, {}, admission, now);
     for (const sequencer::Decision& decision : proposal.decisions) {
       const auto [channel, arrived] = offers_[decision.ticket - 1];
       Tally& tally = tallies[channel];

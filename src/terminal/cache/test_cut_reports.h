@@ -38,7 +38,7 @@ class CutReports : public testing::Test {
   void air(const store::Store& from, PageNumber page) {
     const Bytes coded =
         page_codec::PageCodec::parse(store.schema().fields_of(kFirstGroup), model_)
-            .encode(broadcast::columns_of(*from.peek(page), store.schema().groups[kFirstGroup]));
+            .encode(store::ColumnPool().columns_of(*from.peek(page), store.schema().groups[kFirstGroup]));
     cache.take(wire::PageFrame{.version = from.version(),
                                .page = page,
                                .group = kFirstGroup,

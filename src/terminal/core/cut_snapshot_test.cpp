@@ -11,8 +11,9 @@ class SnapshotAndCuts : public CutReports {
   std::optional<Value> bid_at_first() {
     const std::vector<Field> fields = store.schema().fields_of(kKeyGroup);
     const Bytes model = page_codec::write_page_model(page_codec::plain_model(fields));
-    const Bytes coded = page_codec::PageCodec::parse(fields, model)
-                            .encode(broadcast::columns_of(*store.peek(0), store.schema().groups[kKeyGroup]));
+    const Bytes coded =
+        page_codec::PageCodec::parse(fields, model)
+            .encode(store::ColumnPool().columns_of(*store.peek(0), store.schema().groups[kKeyGroup]));
     cache.take(wire::ModelFrame{kKeyGroup, model});
     cache.take(wire::PageFrame{
         .version = at_first.version(), .model = wire::model_id(kKeyGroup, model), .coded = coded});
