@@ -18,6 +18,7 @@ std::optional<ValuationRules> read_valuation_rules(const std::filesystem::path& 
     for (const Json name : json["price"].get_array()) rules.prices.push_back(layout.index_of(name));
     if (const auto name = member(json, "multiplier")) rules.multiplier = layout.index_of(*name);
     if (const auto name = member(json, "currency")) rules.currency = layout.index_of(*name);
+    if (const auto name = member(json, "name")) rules.name = layout.index_of(*name);
     if (const auto code = member(json, "default_currency")) rules.default_currency = std::string_view(*code);
   });
   return rules;

@@ -13,6 +13,7 @@ struct ValuationRules {
   std::vector<std::size_t> prices;  ///< In order of choice.
   std::optional<std::size_t> multiplier;
   std::optional<std::size_t> currency;
+  std::optional<std::size_t> name;
   std::string default_currency;
 
   /// Those that a total is worked out from.

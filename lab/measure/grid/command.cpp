@@ -135,6 +135,7 @@ void add_commands(CLI::App& app) {
   add("--snapshots", settings.snapshots, "Those with pauses, in each cell", 0, 1e5);
   add("--seconds", settings.seconds, "How long reads are asked for", 1, 86'400);
   command.add_flag("!--no-spare-core", settings.spare_core, "Terminals never have time for background work");
+  command.add_flag("--valuations", settings.valuations, "Has reads of prices ask for what a valuation does");
   add("--slowdown", settings.slowdown, "Multiplies the processor time that terminals are charged", 0, 100);
   add("--stalls", settings.stalls, "The share of the time in which the sender is held up", 0, 0.5);
   add("--jobs", options->jobs, "How many cores to use", 1, 1000);

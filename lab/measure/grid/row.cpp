@@ -31,6 +31,12 @@ generate::Scenario scenario_of(const Cell& cell, const Settings& settings) {
   return scenario;
 }
 
+const std::filesystem::path& with_rules(const std::filesystem::path& workload, const Cell& cell,
+                                        const Settings& settings) {
+  if (settings.valuations) generate::write_valuation_rules(scenario_of(cell, settings), workload);
+  return workload;
+}
+
 class Row {
  public:
   Row(std::span<const Cell> cells, const Settings& settings)
@@ -39,7 +45,7 @@ class Row {
         workload_(folder_.path() / "workload"),
         writer_(scenario_of(cells.front(), settings), workload_),
         layout_(workload_),
-        scripts_(workload_, settings) {
+        scripts_(with_rules(workload_, cells.front(), settings), settings) {
     writer_.write_updates_until(kUpdatesAhead);
     broadcast::AirSettings air = updater::air_settings(workload_);
     air.hot_records = static_cast<std::size_t>(static_cast<double>(air.hot_records) * settings.scale);

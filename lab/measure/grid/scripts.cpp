@@ -3,6 +3,7 @@
 #include <set>
 
 #include "lab/bench/recording/portfolios.h"
+#include "lab/workload/valuation.h"
 
 namespace kestrel::lab::grid {
 namespace {
@@ -26,6 +27,16 @@ Duration power_on_of(std::size_t terminal, std::size_t terminals) {
                              static_cast<Duration::rep>(terminals);
 }
 
+/// Has a read of prices ask for what a valuation does.
+void read_as_valuation(recording::Portfolio& portfolio, const workload::ValuationRules& rules, bool named) {
+  if (!portfolio.prices || portfolio.follows) return;
+  std::set<std::size_t> fields;
+  for (const std::size_t field : rules.numbers()) fields.insert(field);
+  if (rules.currency) fields.insert(*rules.currency);
+  if (rules.name && named) fields.insert(*rules.name);
+  portfolio.fields.assign(fields.begin(), fields.end());
+}
+
 }  // namespace
 
 int Scripts::terminals_to_generate(const Settings& settings) {
@@ -42,6 +53,7 @@ Scripts::Scripts(const std::filesystem::path& workload, const Settings& settings
     list.push_back(portfolio.id = static_cast<std::uint32_t>(portfolios_.size()));
     portfolios_.push_back(std::move(portfolio));
   };
+  const std::optional<workload::ValuationRules> rules = workload::read_valuation_rules(workload, layout);
   std::set<std::uint64_t> watchers;
   const auto add_line = [&](workload::Json line) {
     recording::Portfolio portfolio = recording::read_portfolio(line, layout);
@@ -49,8 +61,10 @@ Scripts::Scripts(const std::filesystem::path& workload, const Settings& settings
     if (portfolio.standing) {
       if (watchers.insert(line["terminal"]).second) keep(std::move(portfolio), watches_.at(whole));
     } else if (!portfolio.follows && power_on_reads_.at(whole).size() < most_terminals) {
+      if (rules) read_as_valuation(portfolio, *rules, false);
       keep(std::move(portfolio), power_on_reads_.at(whole));
     } else if (first_reads_.size() < first_reads_in(settings) + settings.snapshots) {
+      if (rules) read_as_valuation(portfolio, *rules, true);
       keep(std::move(portfolio), first_reads_);
     }
   };

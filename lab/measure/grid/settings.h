@@ -24,6 +24,7 @@ struct Settings {
   /// s on wide/heavy, as real processes do, and without it 0.08 s. See journal/grid.md.
   double stalls = 0;
   std::optional<int> patience_s;  ///< In place of each cell's own.
+  bool valuations = false;        ///< Reads of prices ask for what a valuation does.
   bool spare_core = true;         ///< Each terminal has a second core for its background work.
 };
 

@@ -2,7 +2,11 @@
 
 #include <fmt/core.h>
 
+#include <nlohmann/json.hpp>
+
 #include "base/os/file.h"
+#include "base/record/schema_json.h"
+#include "lab/workload/valuation.h"
 #include "server/store/store_builder.h"
 #include "tools/drafting/draft_source.h"
 #include "tools/importer/choose_groups.h"
@@ -32,7 +36,10 @@ Batch batch_of(const Schema& schema, const workload::UpdateBatch& updates) {
 
 std::pair<Schema, importer::RecordSet> read_records(const std::filesystem::path& workload,
                                                     std::size_t cache_bytes) {
-  const std::string json(as_text(os::read_file(workload / "schema.json")));
+  nlohmann::ordered_json whole = parse_schema_object(as_text(os::read_file(workload / "schema.json")));
+  if (const std::filesystem::path rules = workload::valuation_file(workload); exists(rules))
+    whole["valuation"] = parse_schema_object(as_text(os::read_file(rules)));
+  const std::string json = whole.dump();
   const Schema declared = schema_from_json(json);
   const importer::InputFile file(workload / "records.csv");
   importer::RecordSet records =
