@@ -45,6 +45,23 @@ class Snapshots : public testing::Test {
     pin_now();
   }
 
+  /// Fills a large cache with pages that are all later than the pin, and then lets no more pages or old
+  /// values come.
+  void pin_before_every_page(const std::function<void()>& meanwhile = [] {}) {
+    const auto is_bulk = [](ByteView datagram) { return wire::traffic_of(datagram) == wire::Traffic::kBulk; };
+    rig.settings.cache_bytes = 8'000'000;
+    rig.loss = 0;
+    rig.drops = is_bulk;
+    pin_cold();
+    rig.run(2s);
+    rig.drops = [](ByteView) { return false; };
+    rig.run(500ms);
+    meanwhile();
+    rig.run_until([&] { return rig.status().pages_held == rig.status().pages_on_air; });
+    rig.drops = is_bulk;
+    rig.run(300ms);
+  }
+
   /// Moves each bid by a little, which a report gives as a difference.
   void nudge_bids() {
     rig.traffic = [this] {
@@ -123,6 +140,23 @@ TEST_F(Snapshots, StartAtOnceAndAreAnsweredFromHeldPagesWhileThoseChange) {
     EXPECT_EQ(route_of({.prefix = "K0001", .limit = 700, .fields = {{"bid"}}}, 0s), Route::kHeld);
     rig.run(1s);
   }
+}
+
+TEST_F(Snapshots, NeedNoOldValuesOfEditsThatCameAfterTheirLaterPages) {
+  stop_history();
+  nudge_bids();
+  pin_before_every_page();
+  rig.commit_now({set_name(numbered_key(kFirst), "Shorter")});
+  EXPECT_EQ(route_of({.keys = keys(kFirst, 50)}, 0s), Route::kRing) << rig.pending.reason;
+}
+
+TEST_F(Snapshots, ScanWaitsForTheOldKeysOfItsLastMoveAndNoLater) {
+  pin_before_every_page([this] { rig.commit_now({delete_key(numbered_key(kFirst + 1))}); });
+  const core::Query scan{.prefix = "K", .limit = 10, .after = numbered_key(kFirst), .fields = {{"bid"}}};
+  EXPECT_EQ(route_of(scan, 0s), Route::kHistory) << rig.pending.reason;
+  rig.commit_now({delete_key(numbered_key(kFirst + 2))});
+  rig.run(100ms);
+  EXPECT_EQ(route_of(scan, 0s), std::nullopt);
 }
 
 TEST_F(Snapshots, UndoDifferencesFromTheRingWithNoHistoryOnAir) {

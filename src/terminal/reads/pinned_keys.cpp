@@ -112,13 +112,14 @@ void PinnedKeys::accept(KeyScan scan, std::vector<std::size_t>& found) {
 bool PinnedKeys::rewind_scan(const LocalCache& cache) {
   auto& [scan, scanned_at] = *late_scan_;
   follow(cache);
-  const bool unmoved = rewind_->unmoved(scan, unscanned_->lower, scanned_at);
-  waiting_ = !unmoved && rewind_->awaited() <= scanned_at;
+  const Version last_move = rewind_->last_move(scan, unscanned_->lower, scanned_at);
+  const bool unmoved = last_move == 0;
+  waiting_ = rewind_->awaited() <= last_move;
   if (waiting_) return false;
   route_ = std::max(route_, unmoved ? Route::kRing : Route::kHistory);
   if (unmoved) return true;
   std::map<std::string, RecordId> keys(scan.keys.begin(), scan.keys.end());
-  rewind_->each_moved(scanned_at,
+  rewind_->each_moved(last_move,
                       [&, &resume = scan.resume](const std::string& key, std::optional<RecordId> id) {
                         if (!KeyRange{unscanned_->lower, resume}.contains(key)) return;
                         keys.erase(key);

@@ -26,11 +26,12 @@ void PinnedRead::count(const ItemCopy& copy) {
 }
 
 std::optional<std::vector<ItemCopy>> PinnedRead::copy_items(const PageLookup& lookup,
-                                                            std::span<const ItemPlace> places) {
+                                                            std::span<const ItemPlace> places,
+                                                            Version latest) {
   std::vector<ItemCopy> copies;
   for (std::size_t at = 0; at < places.size(); at += kItemsAtOnce) {
     for (ItemCopy& copy :
-         lookup.copy_items(places.subspan(at, std::min(kItemsAtOnce, places.size() - at)), version_)) {
+         lookup.copy_items(places.subspan(at, std::min(kItemsAtOnce, places.size() - at)), latest)) {
       count(copy);
       copies.push_back(std::move(copy));
     }
@@ -54,28 +55,38 @@ bool PinnedRead::fetch(LocalCache& cache, Section section) {
       }
     }
   }
-  std::optional<std::vector<ItemCopy>> copied = copy_items(cache.lookup(), places);
+  std::optional<std::vector<ItemCopy>> copied =
+      copy_items(cache.lookup(), places, cache.ring(section).head());
   if (!copied) return false;
-  std::vector<ItemCopy>& copies = *copied;
 
-  std::vector<ItemPlace> late;
-  auto copy = copies.begin();
+  std::vector<ItemCopy> copies;
+  std::vector<ItemPlace> uncached;
+  auto next = copied->begin();
   for (const ItemPlace place : places) {
-    if (copy != copies.end() && ItemPlace{copy->group, copy->id} == place) {
-      ++copy;
-    } else if (!late_.contains(place)) {
-      late_.emplace(place,
-                    Late{{version_, cache.layout().fields(place.group).size()}, &cache.hold_item(place)});
-      late.push_back(place);
+    ItemCopy* copy = next != copied->end() && ItemPlace{next->group, next->id} == place ? &*next++ : nullptr;
+    if (copy != nullptr && copy->version <= version_) {
+      copies.push_back(std::move(*copy));
+      continue;
     }
+    if (late_.contains(place)) continue;
+    Late& late =
+        late_.emplace(place, Late{{version_, cache.layout().fields(place.group).size()}}).first->second;
+    rewound_at_ = {};
+    if (copy == nullptr) {
+      late.tracked = &cache.hold_item(place);
+      uncached.push_back(place);
+      continue;
+    }
+    // It goes back from its page's own version. The old values of the latest edits may not have aired yet.
+    late.rewind.capture(std::move(copy->values), copy->version);
+    late.is_counted = true;
   }
   roll_forward(cache.layout(), cache.ring(section), copies, version_);
   items_.insert(items_.end(), std::make_move_iterator(copies.begin()), std::make_move_iterator(copies.end()));
   sorted_ = false;
-  if (late.empty()) return true;
-  cache.tracked().fetch(std::move(late));
+  if (uncached.empty()) return true;
+  cache.tracked().fetch(std::move(uncached));
   cache.tracked().catch_up();
-  rewound_at_ = {};
   return true;
 }
 
@@ -165,7 +176,7 @@ void PinnedRead::capture(LocalCache& cache) {
     if (late.tracked != nullptr) cache.release_item(place);
     route_ = std::max(route_, late.rewind.used_history() ? Route::kHistory : Route::kRing);
     items_.push_back({place.id, place.group, version_, std::move(late.rewind).values()});
-    count(items_.back());
+    if (!late.is_counted) count(items_.back());
     sorted_ = false;
     at = late_.erase(at);
   }

@@ -43,13 +43,14 @@ class PinnedRead final : public Read {
   struct Late {
     ItemRewind rewind;
     const TrackedItem* tracked = nullptr;  ///< Until it has been captured.
+    bool is_counted = false;               ///< Among the copies, since it came from a cached page.
   };
   using LateItems = std::map<ItemPlace, Late>;
 
   void count(const ItemCopy& copy);
   /// Nothing once the read's copies are too large.
-  std::optional<std::vector<ItemCopy>> copy_items(const PageLookup& lookup,
-                                                  std::span<const ItemPlace> places);
+  std::optional<std::vector<ItemCopy>> copy_items(const PageLookup& lookup, std::span<const ItemPlace> places,
+                                                  Version latest);
   /// False if its records turn out to be too large: for a piece of a scan, or else for any read.
   bool fetch(LocalCache& cache, Section section);
   void follow(const LocalCache& cache, Section section);

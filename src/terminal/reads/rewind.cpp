@@ -90,12 +90,15 @@ std::vector<Value> ItemRewind::values() && {
 }
 
 void KeyRewind::note(Version version, const Changes& changes) {
+  const auto add = [version](Happenings& known) {
+    known = {known.first != 0 ? known.first : version, version};
+  };
   if (!changes.removals.empty()) first_removal_ = std::min(first_removal_, version);
-  for (const RecordId id : changes.removals) first_losses_.try_emplace(page_of(id), version);
-  for (const RangeChange& change : changes.range_changes) first_losses_.try_emplace(change.page, version);
+  for (const RecordId id : changes.removals) add(losses_[page_of(id)]);
+  for (const RangeChange& change : changes.range_changes) add(losses_[change.page]);
   for (const Listing& listing : changes.listings) {
     const auto& key = std::get<std::string>(listing.row[kKeyField]);
-    if (wanted_(key)) first_listings_.try_emplace(key, version);
+    if (wanted_(key)) add(listings_[key]);
   }
 }
 
@@ -125,24 +128,29 @@ void KeyRewind::hear(const Schema& schema, const OldValues& old_values) {
 bool KeyRewind::lost_no_key(std::optional<PageNumber> page, Version version) const {
   if (first_removal_ > version) return true;
   if (!page) return false;
-  const auto loss = first_losses_.find(*page);
-  return loss == first_losses_.end() || loss->second > version;
+  const auto loss = losses_.find(*page);
+  return loss == losses_.end() || loss->second.first > version;
 }
 
 bool KeyRewind::unmoved(std::string_view key, std::optional<RecordId> id, std::optional<PageNumber> page,
                         Version version) const {
-  const auto listing = first_listings_.find(key);
-  return followed_ >= version && (listing == first_listings_.end() || listing->second > version) &&
+  const auto listing = listings_.find(key);
+  return followed_ >= version && (listing == listings_.end() || listing->second.first > version) &&
          (id || lost_no_key(page, version));
 }
 
-bool KeyRewind::unmoved(const KeyScan& scan, const std::string& lower, Version version) const {
+Version KeyRewind::last_move(const KeyScan& scan, const std::string& lower, Version version) const {
+  if (followed_ < version) return version;
   const KeyRange stretch{lower, scan.resume};
-  const auto came = [&](const auto& listing) {
-    return listing.second <= version && stretch.contains(listing.first);
-  };
-  return followed_ >= version && std::ranges::none_of(first_listings_, came) &&
-         std::ranges::all_of(scan.pages, [&](PageNumber page) { return lost_no_key(page, version); });
+  Version last = 0;
+  for (auto listing = listings_.lower_bound(lower);
+       listing != listings_.end() && stretch.contains(listing->first); ++listing) {
+    if (listing->second.first <= version) last = std::max(last, listing->second.last);
+  }
+  for (const PageNumber page : scan.pages) {
+    if (!lost_no_key(page, version)) last = std::max(last, losses_.at(page).last);
+  }
+  return std::min(last, version);
 }
 
 void KeyRewind::each_moved(

@@ -97,8 +97,9 @@ class KeyRewind {
   /// `page` is the one whose range then held the key, if that is known.
   [[nodiscard]] bool unmoved(std::string_view key, std::optional<RecordId> id, std::optional<PageNumber> page,
                              Version version) const;
-  /// Whether it shows that no key came or went in the stretch that a scan read at that version.
-  [[nodiscard]] bool unmoved(const KeyScan& scan, const std::string& lower, Version version) const;
+  /// No key came or went in the stretch that a scan read at `version` between the one returned and that. Zero
+  /// says that none has since the snapshot.
+  [[nodiscard]] Version last_move(const KeyScan& scan, const std::string& lower, Version version) const;
   /// The first version whose old keys have not been heard.
   [[nodiscard]] Version awaited() const { return heard_ + 1; }
   /// Visits each key that came, went or moved up to a version before awaited(), with its id at the snapshot.
@@ -109,6 +110,11 @@ class KeyRewind {
                                                    Version version) const;
 
  private:
+  struct Happenings {
+    Version first = 0;
+    Version last = 0;
+  };
+
   void note(Version version, const Changes& changes);
   /// Whether no key in a page's range, as that was at `version`, can have been removed since the snapshot.
   [[nodiscard]] bool lost_no_key(std::optional<PageNumber> page, Version version) const;
@@ -117,8 +123,8 @@ class KeyRewind {
   Version heard_;
   Wanted wanted_;
   Version first_removal_ = UINT64_MAX;
-  std::map<PageNumber, Version> first_losses_;  ///< When each page first lost a key or changed its range.
-  std::map<std::string, Version, std::less<>> first_listings_;
+  std::map<PageNumber, Happenings> losses_;  ///< When each page lost a key or changed its range.
+  std::map<std::string, Happenings, std::less<>> listings_;
   std::map<std::string, std::pair<Version, std::optional<RecordId>>, std::less<>> first_moves_;
 };
 
