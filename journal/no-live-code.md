@@ -21,6 +21,9 @@ These are seconds for 500 new whole records, as the median and the worst of abou
 | Pack coded texts in fixed cells | By a model, 61 s, or 52 s with cells that overlap | It gains little, and needs a new format. |
 | **Delete it, and size the pages' sums for the declared link** | `brief` waits 45.4 at the median, and `memo` 46.4. | Chosen |
 
+With the link declared, `brief` in pages then waited 43.7 s at the median and 46.4 s at worst, over 48 reads. That is within 2% of the live code at the median, and 5.5% at worst.
+The worst read was beside a snapshot, before [their reports were capped](waiting-snapshots.md).
+
 ## What is lost
 
 On records of fixed width, it needed no declaration of the link, and it was much better in fades.

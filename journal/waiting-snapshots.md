@@ -1,0 +1,34 @@
+# Snapshots that wait, and scans that aborted
+
+## What a waiting snapshot holds
+
+A snapshot holds every report since its version, in case another step asks for new records. Beyond the cache a step waits most of a turn, and those reports evicted
+up to 24 MB of pages. Each megabyte lengthens every other read of that terminal by about a third of a second, so snapshots made the whole tail:
+of 171 reads of `memo` on 0.6.0, the median took 54.2 s and p99 63.2 s.
+
+A step that waits already follows the reports for its own records. So the ring serves only a further step.
+
+| Option | Result |
+|---|---|
+| Hold everything, as before | The tail above |
+| Give up any hold that passes a sixth of the cache | The worst of 68 reads fell from 65.1 to 57.3 s in a prototype. But a paused snapshot would abort, and the brief asks that it finish in a later cycle. |
+| **Give up a section's hold past a sixteenth, only while every open read of the snapshot waits** | Chosen. On `brief` the median of 80 reads was 51.4 s and the worst 52.0 s, and none of 20 paused snapshots aborted. |
+
+That is one run of the grid at a quarter of the size, before the pages' sums were thinned.
+
+A snapshot's first step, a piece of a scan and a snapshot that names a time keep their reports, since they are sure to go on or cannot be tried again.
+The cost is that a third step which asks for new whole records aborts, if the second had to wait that long. `with_snapshot` then tries again, with the first two steps' records in hand.
+
+## Why a scan of every whole record aborted
+
+`kestrel read --all` on `market` at full size aborted in two tries of two, after 36 and 37 s, with 97% and 94% of the records read. It kept saying "collecting old versions from the air [1253 of 1254 in hand]".
+
+Once memory is short, pages move on past the snapshot. An item from such a page was tracked: brought forward to the newest version, and then taken all the way back. If any of a piece's 1,250 records had
+had a whole edit in the last second, the piece waited for that old value to air, though the page was from before the edit. Keys waited likewise for the old keys of the newest version, whenever any key of the stretch had moved since the snapshot.
+
+An item now goes back from its page's own version and is never tracked, and a scan waits only for the old keys of its stretch's last move. The same scans then ended, in 23 and 30 s of the 37 that a snapshot lives.
+The server, the publisher, the daemon and the command shared three cores in all four runs.
+
+What now stands in the way is processor time. The daemon took 30 s for the first scan, which is 15 µs a record, and the command 9 s to write it as CSV. A scan on a slower machine can still grow too old.
+
+The 8 aborts in 6,358 snapshots that an audit saw on a lossless link with channels were not reproduced. Those runs had takeovers and overload, and any needless wait for old values is a chance to meet either, so this may have been their cause.
