@@ -25,9 +25,11 @@ Start with [the job and the baseline](job-and-baseline.md), then [the flat disks
 |---|---|---|
 | [job-and-baseline](job-and-baseline.md) | Compress until the market fits the cache. The wait for whole records fell from 414 s to 0.15 s. | |
 | [flat-disks](flat-disks.md) | Air two flat disks, and let the terminal evict what airs next. The wait grows in proportion to what does not fit, where it had a cliff. | When to recode, by recoding |
-| [live-code](live-code.md) | Air what is far beyond the cache as one code that reports patch. `brief` waits 48 s where pages wait 53, and 67 s at 20% loss, where they fail. | |
-| [live-code-by-default](live-code-by-default.md) | Let the planner choose the live code, and account for the air and the cache. `brief` waits 44 s at the median and 48 at worst, from 52. | |
+| [live-code](live-code.md) | Air what is far beyond the cache as one code that reports patch. `brief` waits 48 s where pages wait 53, and 67 s at 20% loss, where they fail. | no-live-code |
+| [live-code-by-default](live-code-by-default.md) | Let the planner choose the live code, and account for the air and the cache. `brief` waits 44 s at the median and 48 at worst, from 52. | no-live-code |
 | [no-live-code](no-live-code.md) | Delete the live code. It suited only records like `brief`'s, though it bore fades better than pages do. | |
+| [valued-groups](valued-groups.md) | Keep all that a valuation reads, and let no total wait for a name that is only shown. | |
+| [waiting-snapshots](waiting-snapshots.md) | Cap the reports that a waiting snapshot holds, and take records back from their pages' own versions. A scan of all of `market` now ends. | |
 | [recoding](recoding.md) | Recode pages whenever that keeps others in the cache. `wide` at 30,000 updates a second fell from 0.56 s to 0.03, and a burst from 2.1 s to 0.6. | When to recode, by ring-cuts |
 | [ring-cuts](ring-cuts.md) | Cut from old reports the chunks whose pages have aired again, and recode only in bursts. A market that only just fits fell from 5 or 6% of a core to 1.4%. | Where prices are recoded, by terminal-costs |
 | [price-stall](price-stall.md) | Let prices pass slower calls, and wake on the reports' socket. Their longest wait in an overload fell from 4.75 s to 0.39. | What it left, by terminal-costs |
