@@ -1,6 +1,8 @@
 """A file that lists instruments undoes no price that a stream has written."""
 
-from harness import kestrel
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import kestrel, wait_until
 from publisher_rig import client, publisher
 
 MORNING = "symbol,last,name\nEQ:A,10.00,Alpha\nFX:B,20.00,Beta\n"
@@ -31,3 +33,29 @@ def test_a_file_leaves_a_streams_prices_while_its_terms_say_that_it_is_one(make_
     assert prices()[0] == "11.00"
     load("--overrule", "streams")
     assert prices()[0] == "10.00"
+
+
+def test_no_first_tick_is_undone_by_a_load_in_several_batches(make_feed, tmp_path):
+    def day(price):
+        return "symbol,last,name\n" + "".join(
+            f"{key},{price + n % 97}.00,A{n}\n" for n, key in enumerate(keys)
+        )
+
+    keys = [f"EQ:{number:05}" for number in range(20_000)]
+    feed = make_feed("--publisher", "reference", servers=3, records=day(100))
+    publisher(feed, "add", "quotes")
+    quotes = client(feed, feed.servers[1], "quotes")
+    (tmp_path / "next.csv").write_text(day(101))
+    reach = "--config", feed.servers[0].config, "--publisher", "reference", "--air-percent", "2"
+    with ThreadPoolExecutor() as pool:
+        load = pool.submit(kestrel, "load", tmp_path / "next.csv", *reach)
+        wait_until(lambda: load.done() or quotes.hget(keys[0], "last") == "101.00", "the first batch")
+        ticked = keys[-50:]
+        assert quotes.hget(ticked[0], "last") == f"{100 + 19_950 % 97}.00", "the load was too quick"
+        batch = quotes.pipeline()
+        for key in ticked:
+            batch.hset(key, "last", "7.00")
+        batch.execute()
+        load.result()
+    assert {quotes.hget(key, "last") for key in ticked} == {"7.00"}
+    assert quotes.hget(keys[-51], "last") == f"{101 + 19_949 % 97}.00"

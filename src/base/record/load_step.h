@@ -59,12 +59,14 @@ struct SourceClaim {
     kRelease,      ///< It no longer lists the unmarked keys, and leaves them unmarked.
     kShare,        ///< A load of the source has had these keys, if it still lists them.
     kImport,       ///< Those that no source lists lose any mark, and become keys of an export.
+    kKeep,         ///< It names no source. The batch's writes leave live values as they are.
   };
   Kind kind = Kind::kList;
   std::string source;
   std::vector<std::string> keys;
-  std::string text;  ///< For kDeclare the declaration, and for kRename the new name.
-  /// For kDeclare: the series whose keys become the source's. For kList: any that the keys leave.
+  std::string text;  ///< For kDeclare the declaration, for kRename the new name, and for kKeep a prefix.
+  /// For kDeclare: the series whose keys become the source's. For kList: any that the keys leave. For kKeep:
+  /// pairs of a field, and the field whose streaming makes it live. With the key's field it always is.
   std::vector<SeriesId> adopted;
   bool of_any_publisher = false;  ///< The source that it changes need not be the batch's publisher's.
 

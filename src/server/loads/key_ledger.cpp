@@ -81,15 +81,17 @@ void KeyLedger::apply(const LedgerChange& change) {
   for (const std::uint64_t hash : change.key_hashes) assign(hash, change.listers);
 }
 
-void KeyLedger::apply_within(const LedgerChange& change, std::size_t most) {
+std::vector<std::uint64_t> KeyLedger::apply_within(const LedgerChange& change, std::size_t most) {
   start();
-
+  std::vector<std::uint64_t> forgotten;
   for (const std::uint64_t hash : change.key_hashes) {
     assign(hash, change.listers);
     const Bucket& bucket = *(*buckets_)[bucket_of(hash)];
     if (bucket.hashes.size() <= most / kBuckets) continue;
-    forget(bucket.hashes[std::ranges::min_element(bucket.series) - bucket.series.begin()]);
+    forgotten.push_back(bucket.hashes[std::ranges::min_element(bucket.series) - bucket.series.begin()]);
+    forget(forgotten.back());
   }
+  return forgotten;
 }
 
 void KeyLedger::assign(std::uint64_t hash, std::span<const SeriesId> listers) {

@@ -39,8 +39,8 @@ class KeyLedger {
   [[nodiscard]] std::map<SeriesId, std::size_t> sizes() const;
 
   void apply(const LedgerChange& change);
-  /// The same, but beyond about `most` entries it forgets those with the lowest ids.
-  void apply_within(const LedgerChange& change, std::size_t most);
+  /// The same, but beyond about `most` entries it forgets those with the lowest ids, and gives their hashes.
+  std::vector<std::uint64_t> apply_within(const LedgerChange& change, std::size_t most);
   /// For a key that is no longer listed. Whoever lists it next owns it.
   void forget(std::uint64_t hash);
 

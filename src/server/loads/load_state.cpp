@@ -20,7 +20,7 @@ constexpr std::uint64_t kHasTurnsAndLongIds = 2;
 constexpr std::uint64_t kHasNotes = 4;
 constexpr std::uint64_t kHasSources = 8;
 constexpr std::uint64_t kHasRetiredKeys = 16;
-constexpr std::uint64_t kHasLongRetiredKeys = 32;  ///< Only from release 0.6.0 or earlier.
+constexpr std::uint64_t kHasLongRetiredKeys = 32;
 constexpr std::uint64_t kHasStreams = 64;
 
 /// A note's text held what loaders had guessed about the files, and an empty one withdrew the note.
@@ -42,13 +42,6 @@ void write_notes(Writer& out, const SeriesPrefixes& prefixes) {
   }
 }
 
-/// It was a Bloom filter of older retired keys, which also claimed new ones.
-void skip_filter(Reader& in) {
-  constexpr std::size_t kBlocks = 4096;
-  constexpr std::size_t kBlockBytes = 8192;
-  for (std::size_t block = 0; block < kBlocks; ++block) in.raw(in.bounded(1) * kBlockBytes);
-}
-
 void write_pieces(Writer& out, const KeyLedger& ledger) {
   for (std::size_t piece = 0; ledger.started() && piece < KeyLedger::kPieces; ++piece)
     ledger.write_piece(piece, out);
@@ -66,7 +59,9 @@ void LoadState::apply(const LoadChanges& changes, std::size_t most_retired) {
   if (changes.unfinished) unfinished = *changes.unfinished;
   sources.apply(changes.ledger.sources);
   for (const LedgerChange& change : changes.ledger.keys) ledger.apply(change);
-  for (const LedgerChange& change : changes.ledger.retired) retired.apply_within(change, most_retired);
+  for (const LedgerChange& change : changes.ledger.retired) {
+    for (const std::uint64_t hash : retired.apply_within(change, most_retired)) long_retired.add(hash);
+  }
   update(turns, changes.turns);
   streams.add(changes.streamed);
   streams.keys.add(changes.streamed_keys);
@@ -155,12 +150,14 @@ LoadChanges read_load_changes(Reader& in) {
 void write_load_state(Writer& out, const LoadState& state) {
   write_loads(out, state.unfinished);
   out.varint((state.ledger.started() ? kHasLedger : 0) | kHasTurnsAndLongIds | kHasNotes | kHasSources |
-             kHasStreams | (state.retired.started() ? kHasRetiredKeys : 0));
+             kHasStreams | (state.retired.started() ? kHasRetiredKeys : 0) |
+             (state.long_retired.empty() ? 0 : kHasLongRetiredKeys));
   write_turns(out, state.turns);
   write_notes(out, state.series_prefixes);
   write_sources(out, state.sources.changes_since({}));
   write_pieces(out, state.ledger);
   write_pieces(out, state.retired);
+  if (!state.long_retired.empty()) state.long_retired.write(out);
   out.varint(state.streams.predate_record ? 1 : 0);
   write_written_fields(out, state.streams.written);
   state.streams.keys.write(out);
@@ -175,7 +172,7 @@ LoadState read_load_state(Reader& in) {
   if ((flags & kHasSources) != 0) state.sources.apply(read_sources(in));
   if ((flags & kHasLedger) != 0) state.ledger = read_pieces(in, is_older);
   if ((flags & kHasRetiredKeys) != 0) state.retired = read_pieces(in, false);
-  if ((flags & kHasLongRetiredKeys) != 0) skip_filter(in);
+  if ((flags & kHasLongRetiredKeys) != 0) state.long_retired = KeyFilter::read(in);
   state.streams.predate_record = (flags & kHasStreams) == 0 || in.bounded(1) == 1;
   if ((flags & kHasStreams) == 0) return state;
   state.streams.written = read_written_fields(in);

@@ -4,6 +4,7 @@
 #include "base/record/commit.h"
 #include "base/record/for_each.h"
 #include "base/record/schema.h"
+#include "server/loads/key_filter.h"
 #include "server/loads/key_ledger.h"
 #include "server/loads/sources.h"
 #include "server/loads/streams.h"
@@ -12,7 +13,7 @@
 
 namespace kestrel::loads {
 
-/// Beyond about this many retired keys, those that were dropped first are forgotten.
+/// Beyond about this many retired keys, those that were dropped first are kept only in a filter.
 inline constexpr std::size_t kMostRetiredKeys = std::size_t{1} << 22U;
 
 /// Whether release 0.4.0 had a note of a series' files under a prefix. Each prefix may be another provider's.
@@ -44,6 +45,7 @@ struct LoadState {
   /// Of the keys that a source dropped and that have since been deleted. A write lists one again with its
   /// mark.
   KeyLedger retired;
+  KeyFilter long_retired;  ///< Those for which `retired` had no more room.
   Sources sources;
   Turns turns;
   Day today;                       ///< Of the last version. It is not stored, since that version's time is.

@@ -263,7 +263,10 @@ TEST(LoadState, OpensWithTheFilterOfAnEarlierRelease) {
   bytes.resize(bytes.size() + 8192, 0xFF);
   bytes.resize(bytes.size() + 4095, 0);
   Reader in(bytes);
-  EXPECT_TRUE(read_load_state(in).streams.predate_record);
+  const LoadState state = read_load_state(in);
+  EXPECT_TRUE(state.streams.predate_record);
+  EXPECT_TRUE(copied(state).long_retired.may_have(1));
+  EXPECT_FALSE(copied(state).long_retired.may_have(UINT64_MAX));
   EXPECT_TRUE(in.done());
 }
 

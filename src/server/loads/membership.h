@@ -30,6 +30,12 @@ struct Membership {
   [[nodiscard]] SeriesId id() const;
 };
 
+/// A marked key that nobody has written since before today has no live values.
+inline bool is_dormant(std::span<const SeriesId> listers, Day today) {
+  const std::optional<Membership> drop = Membership::drop_in(listers);
+  return drop && drop->dropped < today;
+}
+
 /// The series of the keys that came with an export, which does not say whose they are. A key leaves it once
 /// any source lists it. It has the form of a source's id, with a number that none can have.
 inline constexpr SeriesId kExportSeries = 0x15'000000'FFFF;

@@ -183,7 +183,7 @@ void write_claims(Writer& out, const std::vector<SourceClaim>& claims) {
 }
 
 std::vector<SourceClaim> read_claims(Reader& in) {
-  constexpr auto kLastKind = static_cast<std::uint64_t>(SourceClaim::Kind::kImport);
+  constexpr auto kLastKind = static_cast<std::uint64_t>(SourceClaim::Kind::kKeep);
   std::vector<SourceClaim> claims;
   for (auto left = in.bounded(in.remaining()); left > 0; --left) {
     claims.push_back({static_cast<SourceClaim::Kind>(in.bounded(kLastKind)), std::string(in.text()),

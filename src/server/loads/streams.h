@@ -1,6 +1,7 @@
 // Which fields and keys publishers have written outside loads, so that no load undoes a stream's values.
 #pragma once
 
+#include <algorithm>
 #include <bitset>
 #include <map>
 
@@ -16,13 +17,14 @@ using WrittenFields = std::map<PublisherId, FieldSet>;
 
 /// By the hashes of keys, the fields that were written. Those that are 64 apart share a bit.
 using KeyWrites = std::map<std::uint64_t, std::uint64_t>;
+constexpr std::uint64_t write_bit_of(FieldIndex field) { return std::uint64_t{1} << field % 64U; }
 
 /// The keys, as long as they are few enough that looking up every write costs little. A copy is cheap.
 class WrittenKeys {
  public:
   static constexpr std::size_t kMost = std::size_t{1} << 17U;
 
-  /// As in KeyWrites. Beyond kMost keys it forgets them, and takes everything for written.
+  /// As in KeyWrites. Beyond kMost keys it forgets them, and any field may have been written.
   [[nodiscard]] std::uint64_t fields_of(std::uint64_t hash) const;
   [[nodiscard]] bool is_full() const { return count_ > kMost; }
   void add(const KeyWrites& writes);
@@ -49,6 +51,17 @@ struct StreamTerms {
 struct Stream {
   StreamTerms terms;
   FieldSet written;  ///< Empty if only an earlier release has seen its writes.
+
+  [[nodiscard]] bool declares(std::string_view name) const {
+    return std::ranges::count(terms.fields, name) > 0;
+  }
+  [[nodiscard]] bool may_have_written(FieldIndex field, std::string_view name) const {
+    return (terms.fields.empty() || declares(name)) && (written.none() || written[field]);
+  }
+  /// Whether its writes of the field are live values, and no corrections by hand.
+  [[nodiscard]] bool streams(FieldIndex field, std::string_view name) const {
+    return may_have_written(field, name) && (declares(name) || (written.any() && !terms.is_occasional));
+  }
 };
 
 struct Streams {

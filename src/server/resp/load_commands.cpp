@@ -68,7 +68,7 @@ LoadStep parse_step(const Schema& schema, Words words) {
   } else {
     throw InputError(fmt::format(
         "unknown subcommand {}: use BEGIN, PART, END, CLEAR, TURN, HOLD, "
-        "LIST, ADOPT, SHARE, IMPORT, DROP, DOUBT, RELEASE, DELETE, SOURCE, RENAME, RETIRE or UPDATES",
+        "LIST, ADOPT, SHARE, IMPORT, DROP, DOUBT, RELEASE, DELETE, SOURCE, RENAME, RETIRE, KEEP or UPDATES",
         in_quotes(words[1])));
   }
   return step;
@@ -98,19 +98,19 @@ void confine(SourceClaim& claim, const PublisherAccount& account) {
 
 std::optional<SourceClaim::Kind> kind_of_claim(std::string_view word) {
   using enum SourceClaim::Kind;
-  constexpr std::array<std::pair<std::string_view, SourceClaim::Kind>, 12> kKinds{
+  constexpr std::array<std::pair<std::string_view, SourceClaim::Kind>, 13> kKinds{
       {{"list", kList},
        {"adopt", kList},
        {"share", kShare},
        {"import", kImport},
        {"drop", kDrop},
-
        {"doubt", kDoubt},
        {"release", kRelease},
        {"delete", kDelete},
        {"source", kDeclare},
        {"rename", kRename},
        {"retire", kRetire},
+       {"keep", kKeep},
        {"updates", kUpdatesOnly}}};
   for (const auto& [name, kind] : kKinds) {
     if (is_named(word, name)) return kind;
@@ -118,8 +118,19 @@ std::optional<SourceClaim::Kind> kind_of_claim(std::string_view word) {
   return std::nullopt;
 }
 
-SourceClaim parse_claim(SourceClaim::Kind kind, Words words) {
+/// The words are a prefix, and then pairs of fields.
+SourceClaim parse_keep(const Schema& schema, Words words) {
+  expect_words(words, 5, SIZE_MAX);
+  if (words.size() % 2 == 0) refuse_arity("kestrel.load");
+  if (!words[2].empty()) check_key(words[2]);
+  SourceClaim claim{.kind = SourceClaim::Kind::kKeep, .text = std::string(words[2])};
+  for (const std::string_view name : words.subspan(3)) claim.adopted.push_back(field_named(schema, name));
+  return claim;
+}
+
+SourceClaim parse_claim(const Schema& schema, SourceClaim::Kind kind, Words words) {
   using enum SourceClaim::Kind;
+  if (kind == kKeep) return parse_keep(schema, words);
   SourceClaim claim{.kind = kind};
   if (kind == kUpdatesOnly) {
     expect_words(words, 2, 2);
@@ -226,7 +237,7 @@ std::string list_sources(const loads::LoadState& state) {
 
 void add_load_command(Work& work, Words words, const PublisherAccount& account) {
   if (const std::optional<SourceClaim::Kind> kind = kind_of_claim(words[1])) {
-    SourceClaim& claim = work.batch.claims.emplace_back(parse_claim(*kind, words));
+    SourceClaim& claim = work.batch.claims.emplace_back(parse_claim(*work.schema, *kind, words));
     confine(claim, account);
     // More than it weighs at the broadcaster, so that a flood of them waits in its own connection.
     constexpr std::size_t kBytesForWeight = 8;

@@ -4,6 +4,7 @@
 
 #include "base/record/drop_mark.h"
 #include "base/record/text.h"
+#include "server/loads/live_values.h"
 #include "server/store/record_checks.h"
 
 namespace kestrel::sequencer {
@@ -39,6 +40,9 @@ LedgerDraft::Standing LedgerDraft::standing_of(std::string_view key) const {
   if (const auto found = changed_.find(hash); found != changed_.end()) return found->second;
   const bool listed = store_.has(key);
   const std::span<const SeriesId> listers = (listed ? loads_.ledger : loads_.retired).listers_of(hash);
+  // The filter may be wrong, so no roll or purge is to delete the key unasked.
+  if (!listed && listers.empty() && loads_.long_retired.may_have(hash))
+    return {false, {Membership{.dropped = loads_.today, .is_spared = true}.id()}};
   return {listed, {listers.begin(), listers.end()}};
 }
 
@@ -48,7 +52,7 @@ std::vector<loads::SourceNumber> LedgerDraft::take_sources(const Batch& batch,
   std::vector<loads::SourceNumber> numbers;
   for (const SourceClaim& claim : batch.claims) {
     loads::SourceNumber& number = numbers.emplace_back();
-    if (claim.kind == kUpdatesOnly) continue;
+    if (claim.kind == kUpdatesOnly || claim.kind == kKeep) continue;
     // This throws if the schema cannot gain the mark.
     if (!mark_) extended_by_drop_mark(store_.schema());
     if (claim.changes_source()) {
@@ -81,6 +85,19 @@ void LedgerDraft::check_room_for_marks(const std::vector<std::string>& keys) con
   }
 }
 
+std::optional<Batch> LedgerDraft::without_live_values(const Batch& batch, store::Planner& planner) const {
+  const loads::LiveValues live(batch, store_.schema(), loads_.streams, streamed_, streamed_keys_);
+  Batch reads;
+  for (const CommandView command : batch.commands) {
+    if (!live.may_keep(command)) continue;
+    const Standing standing = standing_of(command.key);
+    if (standing.listed && !loads::is_dormant(standing.listers, loads_.today))
+      reads.commands.push_back({Command::Kind::kRead, std::string(command.key)});
+  }
+  if (reads.commands.empty()) return {};
+  return live.lessened(planner.add(reads));
+}
+
 std::vector<CommandResult> LedgerDraft::plan(const Batch& batch, store::Planner& planner) {
   using enum SourceClaim::Kind;
   if (batch.claims.empty()) {
@@ -94,8 +111,10 @@ std::vector<CommandResult> LedgerDraft::plan(const Batch& batch, store::Planner&
   if (std::ranges::any_of(batch.claims, &SourceClaim::changes_source)) changed = sources_;
   const std::vector<loads::SourceNumber> numbers = take_sources(batch, changed ? *changed : *sources_);
   const bool only_updates = std::ranges::count(batch.claims, kUpdatesOnly, &SourceClaim::kind) > 0;
+  const std::optional<Batch> lessened = without_live_values(batch, planner);
+  const Batch& writes = lessened ? *lessened : batch;
   std::vector<CommandResult> results =
-      only_updates ? planner.add(without_listing(batch)) : planner.add(batch);
+      only_updates ? planner.add(without_listing(writes)) : planner.add(writes);
   if (changed) sources_ = std::move(changed);
   for (std::size_t at = 0; at < results.size(); ++at) follow(batch.commands[at], results[at]);
   for (std::size_t at = 0; at < numbers.size(); ++at) {

@@ -36,6 +36,9 @@ class LedgerDraft {
   std::vector<loads::SourceNumber> take_sources(const Batch& batch, loads::Sources& sources) const;
   /// Refuses only the one batch, and names the key.
   void check_room_for_marks(const std::vector<std::string>& keys) const;
+  /// A load's batch, less the values that it is to keep as the batches so far leave them. Nothing if it has
+  /// none.
+  std::optional<Batch> without_live_values(const Batch& batch, store::Planner& planner) const;
   [[nodiscard]] Standing standing_of(std::string_view key) const;
   [[nodiscard]] bool empties_mark(const CommandView& command) const;
   void follow(const CommandView& command, const CommandResult& result);

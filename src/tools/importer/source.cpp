@@ -33,7 +33,10 @@ void check_source_columns(const Source& source) {
     if (!column.field.empty() && !fields.insert(column.field).second)
       refuse("fills the same field as another");
     if (column.steady && column.field.empty()) refuse("is steady, and so must fill a field");
-    if (column.only_when_listing.value_or(false) && source.role == Role::kUpdates)
+    if (column.only_when_listing && !column.live_prefixes.empty())
+      refuse("has both only_when_listing and live_prefixes");
+    if ((column.only_when_listing.value_or(false) || !column.live_prefixes.empty()) &&
+        source.role == Role::kUpdates)
       refuse("is set only when listing, but its source lists no keys");
     if (currency_sign(column.sign) != column.sign) refuse("has a sign that is not one of $ € £ ¥ ₹ ₩");
     std::ignore = TimeSpelling(column.date_formats, source.utc_offset.empty() ? "Z" : source.utc_offset);

@@ -34,6 +34,7 @@ struct SourceColumn {
   /// Whether it sets its field only for a key that it lists. By default it is so if a stream writes that
   /// field.
   std::optional<bool> only_when_listing;
+  std::vector<std::string> live_prefixes;  ///< If it has any, that is so for the keys under these alone.
 
   bool operator==(const SourceColumn&) const = default;
 };

@@ -37,7 +37,7 @@ std::size_t choice_of(const SettingsTable& table, std::string_view key, const Wo
 
 SourceColumn parse_column(const SettingsTable& table) {
   table.allow_only({"header", "field", "steady", "sign", "exponents", "line_breaks", "leading_zeros",
-                    "no_value", "date_formats", "decimals", "only_when_listing"});
+                    "no_value", "date_formats", "decimals", "only_when_listing", "live_prefixes"});
   return {.header = table.text("header"),
           .field = table.text("field", ""),
           .steady = table.flag("steady", false),
@@ -50,7 +50,8 @@ SourceColumn parse_column(const SettingsTable& table) {
           .decimals = static_cast<std::size_t>(table.integer("decimals", 0, kMaxScale, 0)),
           .only_when_listing = table.has("only_when_listing")
                                    ? std::optional(table.flag("only_when_listing", false))
-                                   : std::nullopt};
+                                   : std::nullopt,
+          .live_prefixes = table.texts("live_prefixes")};
 }
 
 void parse_terms(const SettingsTable& table, Source& source) {
@@ -136,6 +137,7 @@ std::string column_to_toml(const SourceColumn& column) {
   out.text("date_formats", column.date_formats);
   if (column.decimals > 0) out.always("decimals", column.decimals);
   if (column.only_when_listing) out.always("only_when_listing", *column.only_when_listing);
+  out.text("live_prefixes", column.live_prefixes);
   return out.in_braces();
 }
 

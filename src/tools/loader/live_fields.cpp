@@ -10,7 +10,7 @@
 namespace kestrel::loader {
 
 LiveFields::LiveFields(const SourcedFile& file, const FeedView& feed, const Checks& overruled)
-    : schema_(file.schema), feed_(feed), holders_(schema_.fields.size()) {
+    : schema_(file.schema), feed_(feed), holders_(schema_.fields.size()), keeps_(holders_.size()) {
   if (!file.lists() || overruled.contains(Check::kStreams)) return;
   const std::vector<bool> is_price = importer::rule_flags(schema_, "price");
   const std::vector<bool> is_status = importer::rule_flags(schema_, "status");
@@ -20,11 +20,15 @@ LiveFields::LiveFields(const SourcedFile& file, const FeedView& feed, const Chec
     const auto column =
         std::ranges::find(file.source.columns, schema_.fields[field].name, &importer::SourceColumn::field);
     if (column != file.source.columns.end() && column->only_when_listing) {
-      if (column->only_when_listing == true)
-        holders_[field].push_back({.why = "its column says only_when_listing"});
+      if (column->only_when_listing == true) add_declared(field, {""}, "its column says only_when_listing");
+      continue;
+    }
+    if (column != file.source.columns.end() && !column->live_prefixes.empty()) {
+      add_declared(field, column->live_prefixes, "their keys are under its column's live_prefixes");
       continue;
     }
     undeclared.push_back(field);
+    if (field != kKeyField) keeps_[field].push_back({.streamed = field});
     const bool is_valued = is_price[field] || is_status[field];
     for (const loads::Stream& stream : feed.streams) add_stream(stream, field, is_valued);
     if (is_valued) add_updaters(field);
@@ -33,17 +37,25 @@ LiveFields::LiveFields(const SourcedFile& file, const FeedView& feed, const Chec
   for (std::vector<Holder>& holders : holders_) std::ranges::stable_partition(holders, &Holder::is_sure);
 }
 
+void LiveFields::add_declared(FieldIndex field, const std::vector<std::string>& prefixes,
+                              const std::string& why) {
+  holders_[field].push_back({{prefixes}, why});
+  for (const std::string& prefix : prefixes) keeps_[field].push_back({prefix});
+}
+
 void LiveFields::add_stream(const loads::Stream& stream, FieldIndex field, bool is_valued) {
   const loads::StreamTerms& terms = stream.terms;
-  const bool is_declared = std::ranges::count(terms.fields, schema_.fields[field].name) > 0;
-  const bool is_recorded = stream.written.any();
-  if ((!terms.fields.empty() && !is_declared) || (is_recorded && !stream.written[field])) return;
+  const std::string& field_name = schema_.fields[field].name;
+  if (!stream.may_have_written(field, field_name)) return;
+  const bool is_declared = stream.declares(field_name);
   const std::string name = terms.name.empty() ? "a publisher" : in_quotes(terms.name);
   const WriteScope keys{terms.prefixes};
   std::vector<Holder>& holders = holders_[field];
-  if (is_declared || (is_recorded && !terms.is_occasional)) {
-    holders.push_back({keys, name + " streams that field", true, field});
-  } else if (is_valued && is_recorded) {
+  if (stream.streams(field, field_name)) {
+    const bool knows_keys = !feed_.state.streams.keys.is_full();
+    const char* const doubt = knows_keys ? "" : ", and the feed has too many streamed keys to remember which";
+    holders.push_back({keys, name + " streams that field" + doubt, knows_keys, field});
+  } else if (is_valued && stream.written.any()) {
     holders.push_back({keys, name + " has written that field, but is occasional", false, field});
   }
   if (feed_.state.streams.predate_record && (is_valued || is_declared))
@@ -55,8 +67,9 @@ void LiveFields::add_dated(FieldIndex time, const std::vector<bool>& is_price) {
   const bool dates_prices = importer::rule_flags(schema_, "price_time")[time];
   for (std::size_t field = 0; field < holders_.size(); ++field) {
     const bool is_followed = std::ranges::count(schema_.fields[time].follows, schema_.fields[field].name) > 0;
-    if (field != time && (is_followed || (dates_prices && is_price[field])))
-      std::ranges::copy(holders_[field], std::back_inserter(holders_[time]));
+    if (field == time || !(is_followed || (dates_prices && is_price[field]))) continue;
+    std::ranges::copy(holders_[field], std::back_inserter(holders_[time]));
+    std::ranges::copy(keeps_[field], std::back_inserter(keeps_[time]));
   }
 }
 
@@ -71,19 +84,26 @@ void LiveFields::add_updaters(FieldIndex field) {
   }
 }
 
+std::set<Keep> LiveFields::keeps(const std::vector<FieldIndex>& fields) const {
+  std::set<Keep> keeps;
+  for (const FieldIndex field : fields) {
+    for (const Keep& keep : keeps_[field]) keeps.insert({keep.prefix, keep.streamed, field});
+  }
+  return keeps;
+}
+
 const std::string* LiveFields::why_left(std::string_view key, FieldIndex field, bool differs) const {
   const auto holder = std::ranges::find_if(holders_[field], [&](const Holder& it) {
-    return it.keys.has_key(key) &&
-           (!it.written ||
-            (feed_.state.streams.keys.fields_of(loads::key_hash(key)) >> (*it.written % 64U) & 1U) != 0);
+    return it.keys.has_key(key) && (!it.written || (feed_.state.streams.keys.fields_of(loads::key_hash(key)) &
+                                                    loads::write_bit_of(*it.written)) != 0);
   });
   if (holder == holders_[field].end()) return nullptr;
   if (holder->is_sure || !differs) return &holder->why;
   throw LoadRefused(
       Objection::kMayBeLive,
       fmt::format("the file would change {} of {}, which may be live: {}. In the source, give that column "
-                  "`only_when_listing = true` to keep such values, or `false` to replace them. To replace "
-                  "them this once, give {}",
+                  "`only_when_listing = true` to keep such values, `false` to replace them, or "
+                  "`live_prefixes` to keep those of some keys. To replace them this once, give {}",
                   in_quotes(schema_.fields[field].name), in_quotes(key), holder->why,
                   option_against(Check::kStreams)));
 }

@@ -16,6 +16,8 @@ class LiveFields {
   /// says whether the file has another. Throws LoadRefused if it does, and nothing shows whether the value is
   /// live.
   [[nodiscard]] const std::string* why_left(std::string_view key, FieldIndex field, bool differs) const;
+  /// For those of these fields that may become live before the load commits.
+  [[nodiscard]] std::set<Keep> keeps(const std::vector<FieldIndex>& fields) const;
 
  private:
   struct Holder {
@@ -25,6 +27,7 @@ class LiveFields {
     std::optional<FieldIndex> written;  ///< It holds only keys in which this was written outside loads.
   };
 
+  void add_declared(FieldIndex field, const std::vector<std::string>& prefixes, const std::string& why);
   void add_stream(const loads::Stream& stream, FieldIndex field, bool is_valued);
   void add_updaters(FieldIndex field);
   /// A time that dates another field stays whenever that does.
@@ -33,6 +36,7 @@ class LiveFields {
   const Schema& schema_;
   const FeedView& feed_;
   std::vector<std::vector<Holder>> holders_;  ///< By field.
+  std::vector<std::vector<Keep>> keeps_;      ///< Likewise.
 };
 
 }  // namespace kestrel::loader

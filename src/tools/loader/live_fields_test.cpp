@@ -1,8 +1,8 @@
 // What a file that lists instruments does to values that streams write.
 #include <fmt/format.h>
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
-#include "expected_failure.h"
+#include "server/loads/live_values.h"
 #include "tools/loader/test_feed.h"
 
 namespace kestrel::loader {
@@ -113,7 +113,38 @@ TEST_F(LiveValues, AKeysFirstTickOutlastsALoadThatIsUnderWay) {
   const auto load = feed.prepare(later, "", {});
   tick();
   feed.send(load.plan, load.file.content);
-  expect_failure("is undone", [&] { EXPECT_EQ(bids(), "11 11") << "it is undone"; });
+  EXPECT_EQ(bids(), "11 11");
+}
+
+TEST_F(LiveValues, SoDoesAStreamsVeryFirstInTheLoadsOwnVersionThoughItChangesNothing) {
+  const auto load = feed.prepare(header + "EQ:A,2,12\nFX:B,2,22\n", "", {});
+  feed.send(load.plan, load.file.content, {request_of({"HSET", "EQ:A", "bid", "10"})});
+  EXPECT_EQ(bids(), "10 22");
+  EXPECT_EQ(feed.get("EQ:A", "lot"), "2");
+}
+
+TEST_F(LiveValues, AndOneThatListsANewKeyOrWakesAMarkedOne) {
+  for (const char* column : {"", ", only_when_listing = true"}) {
+    declare_master(column);
+    tick();
+    feed.commit({{"DEL", "NEW"}, {"DEL", "NEW2"}});
+    feed.roll(header);
+    feed.pass_days(90);
+    const auto load = feed.prepare(later + "NEW,7,30\nNEW2,7,40\n", "", {});
+    tick();
+    feed.commit({{"HSET", "NEW", "bid", "31"}, {"HSET", "NEW2", "close", "1"}});
+    feed.send(load.plan, load.file.content);
+    EXPECT_EQ(bids(), "11 22 31 40") << column;
+    EXPECT_EQ(feed.get("NEW", "lot"), "7");
+  }
+}
+
+TEST_F(LiveValues, AClaimToKeepThemIsChecked) {
+  EXPECT_THROW(feed.commit({{"KESTREL.LOAD", "KEEP", "", "bid"}}), InputError);
+  EXPECT_THROW(feed.commit({{"KESTREL.LOAD", "KEEP", "", "bid", "nothing"}}), InputError);
+  std::vector<std::string_view> words{"KESTREL.LOAD", "KEEP", ""};
+  words.resize(words.size() + 2 * (loads::LiveValues::kMostKeepsOfField + 1), "bid");
+  EXPECT_THROW(feed.commit({words}), InputError);
 }
 
 struct ManyLiveValues : LiveValues {
@@ -131,14 +162,28 @@ struct ManyLiveValues : LiveValues {
 TEST_F(ManyLiveValues, AreStillKeptOnceTheirKeysAreTooManyToRemember) {
   tick();
   feed.restart();
-  feed.roll(morning);
+  EXPECT_EQ(objection_to([&] { feed.roll(morning); }), Objection::kMayBeLive);
   EXPECT_EQ(bids(), "11 20");
+  feed.roll(header + "EQ:A,2,11\nFX:B,2,20\nNEW,1,30\n");
+  declare_master(", only_when_listing = true");
+  feed.load(later);
+  EXPECT_EQ(bids(), "11 20 30");
 }
 
 TEST_F(ManyLiveValues, FreezeNoKeyThatNoStreamWrites) {
   tick();
+  EXPECT_EQ(objection_to([&] { feed.roll(header + "EQ:A,1,11\nFX:B,1,22\n"); }), Objection::kMayBeLive);
+  declare_master(", live_prefixes = ['EQ:']");
   feed.roll(later);
-  expect_failure("is frozen", [&] { EXPECT_EQ(bids(), "11 22") << "it is frozen"; });
+  EXPECT_EQ(bids(), "11 22");
+}
+
+TEST_F(ManyLiveValues, SendALoadBackToCompareIfAStreamBeginsUnderIt) {
+  const auto load = feed.prepare(later, "", {});
+  tick();
+  EXPECT_THAT([&] { feed.send(load.plan, load.file.content); },
+              testing::ThrowsMessage<InputError>(testing::StartsWith(std::string(loads::kOutdatedCode))));
+  EXPECT_EQ(bids(), "11 20");
 }
 
 TEST(LiveStates, APricesTimeStaysWithItAndAHaltIsAskedAbout) {
@@ -153,8 +198,10 @@ TEST(LiveStates, APricesTimeStaysWithItAndAHaltIsAskedAbout) {
         columns = [{ header = "Symbol" }, { header = "Close", field = "close" }, { header = "At", field = "expiry" },
                    { header = "Phase", field = "name" }])");
     feed.load("Symbol,Close,At,Phase\nA,10,2025-02-24,open\n");
+    const auto under_way = feed.prepare("Symbol,Close,At,Phase\nA,12,2025-02-21,open\n", "", {});
     feed.commit({{"HSET", "A", "close", "11"}});
     const std::string time = feed.get("A", "expiry");
+    feed.send(under_way.plan, under_way.file.content);
     feed.load("Symbol,Close,At,Phase\nA,10,2025-02-20,open\n");
     EXPECT_EQ(feed.get("A", "expiry"), time) << follows;
     feed.commit({{"HSET", "A", "name", "halted"}});

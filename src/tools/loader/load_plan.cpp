@@ -106,6 +106,16 @@ void BatchText::add_command(std::string_view spelled) {
   ++commands_;
 }
 
+void BatchText::add_keeps() {
+  std::map<std::string_view, std::vector<std::string_view>> by_prefix;
+  for (const auto& [prefix, streamed, field] : plan_.keeps) {
+    std::vector<std::string_view>& words = by_prefix[prefix];
+    if (words.empty()) words = {"KESTREL.LOAD", "KEEP", prefix};
+    words.insert(words.end(), {schema_.fields[field].name, schema_.fields[streamed].name});
+  }
+  for (const auto& [prefix, words] : by_prefix) add_command(request_of(words));
+}
+
 bool BatchText::has_room(std::size_t bytes) const {
   return text_.size() + claimed_bytes_ < bytes && claimed_keys_ < resp::kMaxLedgerKeys &&
          claims_.size() < kMostClaimsInBatch;
@@ -116,6 +126,7 @@ std::pair<std::string, std::size_t> BatchText::finish() && {
   constexpr std::size_t kKeysInCommand = 4096;
   if (plan_.confirms_values || (writes_ && plan_.source.empty()))
     add_command(request_of({"KESTREL.LOAD", "UPDATES"}));
+  if (writes_) add_keeps();
   for (const auto& [heading, keys] : claims_) {
     const auto& [kind, source, leaves] = heading;
     const std::string series = std::to_string(leaves);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "base/record/load_step.h"
 #include "server/loads/streams.h"
@@ -88,12 +89,22 @@ struct KeyToClaim {
   SeriesId leaves = 0;  ///< For a kList: any series that gives the key up.
 };
 
+/// A field that the servers are to leave if it is live by the commit: under the prefix, once `streamed` is.
+struct Keep {
+  std::string prefix;
+  FieldIndex streamed = kKeyField;  ///< With the key's field, always.
+  FieldIndex field = kKeyField;
+
+  auto operator<=>(const Keep&) const = default;
+};
+
 struct LoadPlan {
   std::string source;                                    ///< Empty if the writes must list no key.
   SourceClaim::Kind listing = SourceClaim::Kind::kList;  ///< kImport for an export.
   std::vector<std::string>
       declaration;  ///< The words of a KESTREL.LOAD that goes with the first batch, if any.
   std::vector<RecordToWrite> writes;
+  std::set<Keep> keeps;
   std::vector<KeyToClaim> claims;
   /// The file's records that the source has only from a rebuild's file, or had left to others. The ledger
   /// learns of them after the load, in batches that change no record.
@@ -129,6 +140,7 @@ class BatchText {
 
  private:
   void claim(SourceClaim::Kind kind, std::string_view source, std::string_view key, SeriesId leaves = 0);
+  void add_keeps();
 
   const Schema& schema_;
   const importer::FileRecords& file_;

@@ -53,6 +53,7 @@ class WritePlanner {
   void run(std::span<const std::string_view> keys, bool is_roll) {
     for (const FieldIndex field : file_.content.fields)
       plan_.summary.fields.push_back({feed_.schema.fields[field].name});
+    plan_.keeps = live_fields_.keeps(file_.content.fields);
     std::vector<FieldIndex> fields = file_.content.fields;
     if (file_.lists()) fields.push_back(mark_field(feed_));
     feed_.records.read(keys, fields, [&](std::size_t index, const std::optional<Row>& live) {
@@ -76,12 +77,6 @@ class WritePlanner {
  private:
   [[nodiscard]] bool is_export() const { return plan_.listing == ClaimKind::kImport; }
 
-  /// A marked key that nobody has written since before today has no live values.
-  [[nodiscard]] bool is_dormant(const Listers& listers) const {
-    const std::optional<loads::Membership> drop = loads::Membership::drop_in(listers);
-    return drop && drop->dropped < feed_.state.today;
-  }
-
   void compare(std::size_t index, const std::optional<Row>& live) {
     const std::string_view key = file_.content.records.key(index);
     LoadSummary& summary = plan_.summary;
@@ -102,8 +97,9 @@ class WritePlanner {
     if (lists && live && has_value(live->back())) check_proven_mark(key, feed_, overruled_);
     if (!lists && !is_export() && member && (member->is_rebuilt || member->is_spared))
       plan_.shared.push_back(index);
-    const loads::FieldSet left =
-        live && !is_dormant(listers) ? fields_left(index, *live, lists && !unmarks) : loads::FieldSet();
+    const loads::FieldSet left = live && !loads::is_dormant(listers, feed_.state.today)
+                                     ? fields_left(index, *live, lists && !unmarks)
+                                     : loads::FieldSet();
     const std::uint32_t air_bytes = air_bytes_of(index, live, left);
     if (air_bytes == 0 && !lists) {
       ++summary.unchanged;

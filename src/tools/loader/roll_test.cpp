@@ -3,7 +3,6 @@
 
 #include <random>
 
-#include "expected_failure.h"
 #include "tools/loader/test_feed.h"
 
 namespace kestrel::loader {
@@ -227,8 +226,12 @@ TEST(RetiredKeys, ComeBackMarkedHoweverManyFollowThem) {
   feed.declare(closes_source("main"));
   feed.restart();
   for (const std::string key : {"GONE", "NEW"}) feed.commit({{"HSET", key, "bid", "1"}});
-  EXPECT_TRUE(feed.listing().ends_with(" NEW"));
-  expect_failure("has no mark", [&] { EXPECT_EQ(feed.listing(), "GONE* NEW") << "it has no mark"; });
+  EXPECT_EQ(feed.listing(), "GONE* NEW");
+  // The filter may be wrong, so no purge deletes the key unasked, and its publisher can declare it new.
+  feed.send(plan_purge(0, {}, feed.view()));
+  EXPECT_EQ(feed.listing(), "GONE* NEW");
+  feed.commit({{"HDEL", "GONE", "dropped_on"}});
+  EXPECT_EQ(feed.listing(), "GONE NEW");
 }
 
 TEST_F(Roll, APublisherThatReplacesAMarkedRecordKeepsItsMark) {

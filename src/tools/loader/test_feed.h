@@ -58,7 +58,7 @@ class TestFeed : public FeedRecords {
     if (prefixes.empty()) prefixes.emplace_back();
     if (!account.fields.empty() || !account.may_list) prefixes.clear();
     return {*this, state_->store().schema(), state_->loads(), prefixes,
-            streams ? *streams : state_->loads().streams.beside(account.id)};
+            with_streams(state_->loads()).streams.beside(account.id)};
   }
 
   /// Commits some spelled batches as one version. Throws InputError if one is refused.
@@ -66,8 +66,9 @@ class TestFeed : public FeedRecords {
     std::vector<sequencer::Waiting> waiting(batches.size());
     for (std::size_t at = 0; at < batches.size(); ++at)
       waiting[at].submission.batch = std::make_shared<const Batch>(parsed(batches[at]));
-    sequencer::ProposalBuilder builder(state_->store(), state_->server_state().retries, state_->loads(),
-                                       nullptr, SIZE_MAX);
+    const loads::LoadState loads = with_streams(state_->loads());
+    sequencer::ProposalBuilder builder(state_->store(), state_->server_state().retries, loads, nullptr,
+                                       SIZE_MAX);
     for (std::size_t done = 0; done < waiting.size();) done += builder.add(std::span(waiting).subspan(done));
     sequencer::Proposal proposal = std::move(builder).finish({kMaxReportBytes}, {}, true);
     apply({.channels = {{proposal.changes.front()}}, .loads = proposal.loads});
@@ -83,14 +84,17 @@ class TestFeed : public FeedRecords {
     commit_spelled({spelled});
   }
 
-  void send(const LoadPlan& plan, const importer::FileRecords& file = {}) {
+  /// Any batches `before` go in the same version.
+  void send(const LoadPlan& plan, const importer::FileRecords& file = {},
+            std::vector<std::string> before = {}) {
     BatchText text(state_->store().schema(), file, plan);
     for (std::size_t step = 0; step < plan.size(); ++step) text.add_step(step);
     for (const std::size_t index : plan.shared) text.add_share(index);
     text.add_declaration();
     text.add_command(
         request_of({"KESTREL.LOAD", "TURN", "0", std::to_string(loads::count_of(state_->loads().turns, 0))}));
-    commit_spelled({std::move(text).finish().first});
+    before.push_back(std::move(text).finish().first);
+    commit_spelled(before);
   }
 
   void declare(const std::string& toml, const std::vector<std::string>& adopted = {},
@@ -168,6 +172,16 @@ class TestFeed : public FeedRecords {
   importer::ImportOptions options;
 
  private:
+  loads::LoadState with_streams(loads::LoadState loads) const {
+    if (!streams) return loads;
+    loads.streams.terms.clear();
+    for (PublisherId id = PublisherId{1} << 32U; const loads::Stream& stream : *streams) {
+      loads.streams.terms[++id] = stream.terms;
+      loads.streams.written[id] = stream.written;
+    }
+    return loads;
+  }
+
   Row row_of(std::string_view key) const {
     return store::Planner(state_->store())
         .add({.commands = {{Command::Kind::kRead, std::string(key)}}})

@@ -1,0 +1,46 @@
+// What a load's batch leaves as it is. The loader has compared its file with the feed, but a stream may have
+// begun to write a value since, so the same rule is applied again at the commit.
+#pragma once
+
+#include "base/record/batch.h"
+#include "base/record/schema.h"
+#include "base/record/write_scope.h"
+#include "server/loads/streams.h"
+
+namespace kestrel::loads {
+
+class LiveValues {
+ public:
+  /// So that a batch costs about as much as its writes.
+  static constexpr std::size_t kMostKeepsOfField = 64;
+
+  /// The last two are what the version's earlier batches add to `streams`. All must outlive it. Throws
+  /// InputError for a bad claim.
+  LiveValues(const Batch& batch, const Schema& schema, const Streams& streams,
+             const WrittenFields& new_fields, const KeyWrites& new_keys);
+
+  /// Whether this command of the batch sets a value that would be live, if its key were listed and in use.
+  [[nodiscard]] bool may_keep(const CommandView& command) const;
+  /// The batch without the live values of these records. Throws InputError if it would change one of which
+  /// that is not known, so that the loader compares again and asks.
+  [[nodiscard]] Batch lessened(const std::vector<CommandResult>& records) const;
+
+ private:
+  enum class Liveness : std::uint8_t { kNone, kUnknown, kLive };
+  struct Keep {
+    std::string_view prefix;
+    FieldIndex streamed = kKeyField;
+  };
+
+  [[nodiscard]] std::uint64_t written_of(std::string_view key) const;
+  [[nodiscard]] Liveness liveness_of(std::string_view key, std::uint64_t written, FieldIndex field) const;
+
+  const Batch& batch_;
+  const WrittenKeys& keys_;
+  const KeyWrites& new_keys_;
+  std::vector<std::vector<Keep>> keeps_;                    ///< By field. Empty if the batch claims none.
+  std::vector<WriteScope> scopes_;                          ///< Of the streams.
+  std::map<FieldIndex, std::vector<std::size_t>> streams_;  ///< Those of each field that a claim asks about.
+};
+
+}  // namespace kestrel::loads
