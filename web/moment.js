@@ -1,5 +1,6 @@
 // The past moment that the page shows when an archive serves it. The page's address keeps it, so it can be passed on.
 
+import { call } from "./socket.js";
 import { element } from "./text.js";
 
 export const IS_ARCHIVE = "archive" in document.body.dataset;
@@ -27,11 +28,10 @@ function moment() {
 const NO_MOMENT = "Give a time in UTC above, such as 2030-01-31 10:03, or a version. After a restore, add “of lineage N”.";
 
 /** One call, which on an archive is for the chosen moment. A moment that it lacks is a refusal with the cause `moment`. */
-export async function ask(path, query = [], init = {}) {
+export async function ask(path, query = [], messages = ["", ""]) {
   const named = IS_ARCHIVE ? moment() : {};
   if (!named) return { state: "refused", cause: "moment", reason: NO_MOMENT };
-  const reply = await fetch(`${path}?${new URLSearchParams([...query, ...Object.entries(named)])}`, init);
-  const answer = await reply.json();
+  const answer = await call(path, new URLSearchParams([...query, ...Object.entries(named)]), messages);
   return IS_ARCHIVE && answer.state === "aborted" ? { ...answer, state: "refused", cause: "moment" } : answer;
 }
 

@@ -316,8 +316,9 @@ def test_a_terminal_that_hangs_while_a_layout_is_saved_is_said_not_to_answer(pag
     page.open("Symbol,Shares,Gain\nAAPL,1,5\n", "Check how")
     # The request waits until the terminal has stopped.
     page.run(
-        "const send = fetch, gate = new Promise((open) => (window.release = open));"
-        "window.fetch = (...request) => gate.then(() => send(...request))"
+        "const { subtle } = crypto, sign = subtle.sign.bind(subtle);"
+        "const gate = new Promise((open) => (window.release = open));"
+        "subtle.sign = (...challenge) => gate.then(() => sign(...challenge))"
     )
     wait_until(page.find("#confirm").is_enabled, "no open question")
     page.find("#confirm").click()

@@ -338,10 +338,13 @@ def test_a_long_valuation_does_not_hide_a_terminal_that_hangs(page):
         const done = arguments[0], states = [];
         window.fetch = (url, { signal }) => new Promise((_, reject) => (signal.onabort = reject));
         window.WebSocket = class {
-          constructor() {
+          constructor(url) {
             const line = `{"state":"live","positions":[${"0,".repeat(5e6)}0]}`;
-            setTimeout(() => this.onmessage({ data: line }));
-            setInterval(() => this.onmessage({ data: "" }), 200);
+            import("/socket.js").then(async ({ proofOf }) => {
+              await this.onmessage({ data: await proofOf(url.split("=")[1]) });
+              this.onmessage({ data: line });
+              setInterval(() => this.onmessage({ data: "" }), 200);
+            });
           }
           send() {}
           close() {}

@@ -128,8 +128,9 @@ asio::awaitable<std::optional<HttpRequest>> HttpConnection::read_request() {
 
   if (service_.max_body_bytes > 0 && WebSocket::requested(parser.get())) {
     const WebSocket::OnGrowth on_growth = std::bind_front(&HttpConnection::set_aside, this);
-    request = co_await web_socket_.emplace(stream_).accept(parser.release(), std::move(request), body_limit_,
-                                                           on_growth);
+    std::string proof = service_.proof_for ? service_.proof_for(request, *this) : "";
+    request = co_await web_socket_.emplace(stream_).accept(parser.release(), std::move(request),
+                                                           std::move(proof), body_limit_, on_growth);
   } else {
     const bool whole = co_await read_body(&parser);
     if (!whole) co_return std::nullopt;

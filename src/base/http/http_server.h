@@ -29,6 +29,9 @@ struct Service {
   Parameters reply_headers;
   /// If set, it gives more headers for the reply to a request, whatever that is. It must not block.
   std::function<Parameters(const HttpRequest&)> headers_for;
+  /// If set, it gives the message with which the server proves itself to a WebSocket whose request asks for
+  /// that, and otherwise nothing. It must not block.
+  std::function<std::string(const HttpRequest&, const Caller&)> proof_for;
   std::optional<TlsFiles> tls;
 
   std::size_t max_connections = 0;

@@ -3,6 +3,7 @@
 #include <boost/beast/websocket.hpp>
 
 #include "base/http/growing_body.h"
+#include "base/http/http_target.h"
 
 namespace kestrel::http {
 namespace {
@@ -27,9 +28,15 @@ WebSocket::WebSocket(Transport& stream) : stream_(std::make_unique<Stream>(strea
 WebSocket::~WebSocket() = default;
 
 asio::awaitable<HttpRequest> WebSocket::accept(http::request<http::string_body> upgrade, HttpRequest request,
-                                               std::size_t max_body_bytes, OnGrowth on_growth) {
+                                               std::string proof, std::size_t max_body_bytes,
+                                               OnGrowth on_growth) {
   stream_->next_layer().expires_after(kBodyTimeout);
   co_await stream_->async_accept(upgrade, asio::use_awaitable);
+  if (!proof.empty()) {
+    co_await stream_->async_write(asio::buffer(proof), asio::use_awaitable);
+    const std::string query = co_await receive(kMaxHeadBytes);
+    request.query = parse_target("/?" + query).query;
+  }
   request.method = "POST";
   std::string type = co_await receive(kMaxShortMessageBytes);
   request.headers["content-type"] = std::move(type);

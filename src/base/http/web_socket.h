@@ -22,8 +22,9 @@ class WebSocket {
   ~WebSocket();
 
   /// Completes the handshake. The first message is the request's content type, and the second its body.
+  /// Any `proof` is sent before them, and is answered with the request's true query.
   asio::awaitable<HttpRequest> accept(http::request<http::string_body> upgrade, HttpRequest request,
-                                      std::size_t max_body_bytes, OnGrowth on_growth);
+                                      std::string proof, std::size_t max_body_bytes, OnGrowth on_growth);
   /// Waits for the client to answer with an empty message, so that old lines cannot queue up in a browser.
   asio::awaitable<void> send(std::string line);
   asio::awaitable<void> send_last(std::string line);

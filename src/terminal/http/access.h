@@ -1,6 +1,8 @@
 // Who may call the gateway, and from which pages.
 #pragma once
 
+#include <filesystem>
+
 #include "base/http/http_server.h"
 #include "base/os/clock.h"
 #include "terminal/http/tokens.h"
@@ -9,8 +11,9 @@ namespace kestrel::http {
 
 struct Access {
   std::optional<TlsFiles> tls;
-  std::shared_ptr<Tokens> tokens;    ///< Without them, every user of the machine may call.
-  std::vector<std::string> origins;  ///< Of the other sites whose pages may call.
+  std::shared_ptr<Tokens> tokens;     ///< Without them, every user of the machine may call.
+  std::vector<std::string> origins;   ///< Of the other sites whose pages may call.
+  std::filesystem::path secret_file;  ///< Lets open pages know the server again after a restart.
 
   /// Throws InputError if it would leave this address open to other machines, or has a bad origin.
   void check(const config::HostPort& address) const;

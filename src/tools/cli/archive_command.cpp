@@ -55,7 +55,8 @@ struct RunArchive {
     // A size whose unit was forgotten would delete nearly everything.
     if (most_bytes < 1'000'000) throw InputError("--max-size must be at least 1MB. Does it lack its unit?");
     const auto address = listen.empty() ? std::nullopt : std::optional(config::HostPort::parse(listen));
-    const http::Access access = address ? access_flags.access_at(*address) : http::Access();
+    http::Access access = address ? access_flags.access_at(*address) : http::Access();
+    access.secret_file = folder / "page.key";
     os::catch_stop_signals();
     const std::jthread recording = config_file.empty() ? std::jthread() : start_recording();
     const archive::ArchiveRoutes routes{

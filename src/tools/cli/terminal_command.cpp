@@ -108,8 +108,8 @@ struct RunTerminal {
   }
 
   [[nodiscard]] int run() const {
-    const http::Access access = main_access();
-    const http::Access local_access;
+    http::Access access = main_access();
+    http::Access local_access;
     Addresses addresses;
     const config::HostPort address = addresses.take("--listen", listen, &access);
     std::optional<config::HostPort> local_address;
@@ -120,6 +120,7 @@ struct RunTerminal {
     os::raise_descriptor_limit();
     const std::unique_ptr<Terminal> terminal = terminal_flags.open(Sharing::kMachine);
     const config::TerminalConfig settings = terminal_flags.settings();
+    access.secret_file = local_access.secret_file = settings.state_folder / "page.key";
     os::Descriptor announcement;
     bool warned = false;
     const auto announce = [&](const config::HostPort& taken) {
