@@ -24,6 +24,8 @@ const LABELS = {
   "converted value": "Value in another currency",
   currency: "Currency",
   multiplier: "Multiplier",
+  cost: "Cost of the whole row",
+  "unit cost": "Cost of a unit, as it is priced",
   listed: "Choose for each value",
   free: "Not read",
   add: "Add them up",

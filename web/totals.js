@@ -40,6 +40,15 @@ function offerOneTotal(totals, { conversions, convertible }) {
   });
 }
 
+const PROFIT_TITLES = { cost: "Cost", gain: "Gain", day_change: "Day's change" };
+
+/** Of some totals or of one position, as far as the valuation has these parts. */
+export function profitText(items) {
+  const sum = (part) => (items.every((item) => item[part]) ? items.map((item) => money(item[part], item.currency)).join(" + ") : "unknown");
+  const parts = Object.entries(PROFIT_TITLES).filter(([part]) => items.length && part in items[0]);
+  return parts.map(([part, title]) => `${title} ${sum(part)}`).join(" · ");
+}
+
 export function showTotals(valuation) {
   const { subtotals, conversions, partial, reading } = valuation;
   const totals = orderedTotals(valuation);
@@ -48,6 +57,7 @@ export function showTotals(valuation) {
     setText(line.firstChild, totals[index] ? grouped(totals[index].value, 2) : "Nothing valued");
     setText(line.lastChild, totals[index]?.currency ?? "");
   });
+  setText(element("profit"), profitText(totals));
   element("totals").classList.toggle("partial", partial);
   element("totals").classList.toggle("unconfirmed", reading === "unconfirmed");
   const rates = new Map(conversions.map(({ from, rate, method }) => [from, method ? `${rate} (${method})` : rate]));
@@ -59,5 +69,5 @@ export function showTotals(valuation) {
 }
 
 export function hideTotals() {
-  for (const id of ["totals", "conversions"]) element(id).replaceChildren();
+  for (const id of ["totals", "profit", "conversions"]) element(id).replaceChildren();
 }

@@ -276,7 +276,7 @@ class Terminal(_Reader):
 
         return await _checked(call, self.blocking._check(timeout), lambda outcome: outcome[1])
 
-    async def portfolio(self, holdings: Union[str, bytes], **options: Any) -> Portfolio:
+    async def portfolio(self, holdings: Union[None, str, bytes], **options: Any) -> Portfolio:
         return Portfolio(await _on_thread(self.blocking.portfolio, holdings, **options))
 
     async def fields(self, **options: Any) -> list[Field]:

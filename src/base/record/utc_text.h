@@ -15,5 +15,8 @@ inline std::string utc_text(FeedTime time) {
                      (time - second).count());
 }
 
+/// ISO 8601 with a zone, and perhaps a fraction of a second. Throws InputError.
+FeedTime parse_time_option(std::string_view option, const std::string& text);
+
 }  // namespace record
 }  // namespace kestrel

@@ -41,7 +41,9 @@ ValuedFields::ValuedFields(const Schema& schema) {
       if (field) fields.push_back(*field);
     }
   };
-  for (const char* role : {"price", "currency", "multiplier", "status", "price_time"}) add(role, totalled);
+  for (const char* role :
+       {"price", "currency", "multiplier", "status", "price_time", "previous_close", "action_date"})
+    add(role, totalled);
   if (const std::optional<FieldIndex> mark = drop_mark_of(schema)) totalled.push_back(*mark);
   add("identifiers", identifiers);
   add("name", shown);

@@ -12,9 +12,10 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-/// A terminal values nothing under a rule that it does not know. These change no total that it could give
-/// without them, so they air after the schema, where it passes over what it does not know.
-constexpr std::array kSkippableRules = {"identifiers", "chain", "status", "normal_status", "price_time"};
+/// A terminal values nothing under a rule that it does not know. It values as it did before without
+/// these, so they air after the schema, where it passes over what it does not know.
+constexpr std::array kSkippableRules = {"identifiers", "chain",          "status",     "normal_status",
+                                        "price_time",  "previous_close", "action_date"};
 
 /// Says whether there were any.
 bool move_skippable_rules(Json& from, Json& to) {

@@ -6,9 +6,14 @@
 
 namespace kestrel::forms {
 
-std::string to_sheet(const Answer& answer);
+enum class SheetFormat : std::uint8_t {
+  kCsv,  ///< For a sheet to open. Its text is kept as text by formulas.
+  kTsv,  ///< For a query that evaluates nothing. Its text is as written.
+};
+
+std::string to_sheet(const Answer& answer, SheetFormat format = SheetFormat::kCsv);
 /// The totals come first.
-std::string to_sheet(const valuation::Valuation& valuation);
+std::string to_sheet(const valuation::Valuation& valuation, SheetFormat format = SheetFormat::kCsv);
 
 /// Text that a sheet could take for a formula, a number, a date or a truth value becomes a formula that gives
 /// it.

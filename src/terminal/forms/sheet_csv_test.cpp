@@ -27,6 +27,18 @@ TEST(SheetText, HoldsNothingThatAnotherSeparatorCouldTurnIntoAFormula) {
   }
 }
 
+TEST(Sheet, HasDatesAsDatesAndAQueryHasNoFormulas) {
+  using namespace std::chrono_literals;
+  const Timestamp day(1'727'308'800s);
+  const Answer answer{
+      .fields = {{"expiry", FieldInfo::Type::kTimestamp, 0, 1}},
+      .records = {{"00700", true, {day}}, {"B", true, {day + 61s}}, {"C", true, {day + 5'900us}}}};
+  EXPECT_THAT(to_sheet(answer), HasSubstr(R"("=""00700""","2024-09-26",)"));
+  EXPECT_THAT(to_sheet(answer), HasSubstr(R"("B","2024-09-26 00:01:01",)"));
+  EXPECT_THAT(to_sheet(answer), HasSubstr(R"("C","2024-09-26 00:00:00.005",)"));
+  EXPECT_THAT(to_sheet(answer, SheetFormat::kTsv), HasSubstr("\n\"00700\"\t\"2024-09-26\"\t"));
+}
+
 TEST(Forms, NoneCallsAKeyOfAnotherChannelAbsent) {
   const Answer answer{
       .stamp = {.version = 7},

@@ -137,6 +137,7 @@ class Describer {
     const bool holds_symbols = draft_.layout.tables[table].find(Role::kSymbol).has_value();
     std::vector<std::string> choices(kRoleNames.begin(), kRoleNames.end());
     choices.insert(choices.begin() + 1, draft_.market.meanings().begin(), draft_.market.meanings().end());
+    choices.insert(choices.end() - 2, {std::string(kMeansCost), std::string(kMeansUnitCost)});
     std::vector<std::string> roles;
     for (std::size_t number = 0; number < columns.size(); ++number) {
       const Column& column = columns[number];
@@ -155,7 +156,7 @@ class Describer {
            .assumed = column.role_text(),
            .open = column.open,
            .is_new = is_new});
-      if (is_new && column.role != Role::kListed && holds_symbols)
+      if (is_new && column.role_text() != name_of(Role::kListed) && holds_symbols)
         roles.push_back(
             fmt::format("{} is {}", in_quotes(draft_.column_id(table, number)), column.role_text()));
     }

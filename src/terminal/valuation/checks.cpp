@@ -63,6 +63,7 @@ class Checker {
     for_each_line([&](const Line& line) {
       if (line.holding.doubt.empty()) line.holding.doubt = doubt_of(line);
       if (!line.quote.listed || !line.holding.doubt.empty()) return;
+      take_cost(line);
       check_name(line);
       check_mismatches(line);
     });
@@ -183,6 +184,11 @@ class Checker {
     return !reading_.shows_mark || fine->second < 2;
   }
 
+  [[nodiscard]] bool knows_mark() const {
+    return reading_.shows_mark ||
+           (layout_.decimal_mark == reading_.decimal_mark && layout_.separator == sheet_.separator);
+  }
+
   std::string_view doubt_of_cash_cells(std::size_t index, const Holding& cash) {
     static const Table kNone;
     const Row& row = sheet_.rows[index];
@@ -211,7 +217,7 @@ class Checker {
     if (columns.size() != 1 || has_rate || !has_odd_decimals(row.cell(columns[0]), columns[0])) return {};
     if (reading_.shows_mark && !is_currency(cash.key)) return {};  // A dinar has three.
     if (reading_.shows_mark) return "its amount has three decimals, or is it thousands? Write it with two";
-    if (layout_.decimal_mark != reading_.decimal_mark || layout_.separator != sheet_.separator)
+    if (!knows_mark())
       reading_.news.push_back(
           {News::Kind::kDecimalMark, index,
            fmt::format("Line {}: the cash can be read with either decimal mark.", row.line)});
@@ -307,6 +313,23 @@ class Checker {
       return "the file has several currencies, and the feed does not say which its prices are in";
     const std::string doubt = doubt_of_figures(line);
     return line.use.is_exempt ? "" : doubt.empty() ? doubt_of_width(line) : doubt;
+  }
+
+  /// The row's cost comes before its unit's. It has none if its figure is in any doubt.
+  void take_cost(const Line& line) const {
+    const std::vector<Column>& columns = line.table.columns;
+    const bool is_of_unit = std::ranges::count(columns, kMeansCost, &Column::means) == 0;
+    const std::string_view means = is_of_unit ? kMeansUnitCost : kMeansCost;
+    if (std::ranges::count(columns, means, &Column::means) != 1 || line.is_in_other_currency()) return;
+    const std::string_view cell =
+        line.row.cell(std::ranges::find(columns, means, &Column::means) - columns.begin());
+    const std::optional<Figure> figure = figure_in(cell, reading_.decimal_mark);
+    if (!figure || is_shortened(cell) || (reads_two_ways(cell) && !knows_mark()) ||
+        !may_be_unit_of(figure->unit, line.quote.currency.empty() ? line.currency : line.quote.currency))
+      return;
+    const bool lacks_minus = !is_of_unit && line.holding.quantity.sign() < 0 && figure->amount.positive();
+    line.holding.cost = lacks_minus ? -figure->amount : figure->amount;
+    line.holding.is_unit_cost = is_of_unit;
   }
 
   /// That of the converted values, if the layout names it or some lines need no rate.

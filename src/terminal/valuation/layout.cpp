@@ -53,10 +53,12 @@ Rule parse_rule(std::string_view text) {
 Column parse_role(std::string_view text) {
   if (text == kMeansKey || text.starts_with(kMeansIdentifier))
     return {.role = Role::kSymbol, .means = std::string(text)};
+  if (text == kMeansCost || text == kMeansUnitCost) return {.means = std::string(text)};
   const auto* name = std::ranges::find(kRoleNames, text);
   if (name != kRoleNames.end()) return {.role = static_cast<Role>(name - kRoleNames.begin())};
-  throw InputError(fmt::format("{} is not one of: {}, {}, {}FIELD", in_quotes(text),
-                               fmt::join(kRoleNames, ", "), kMeansKey, kMeansIdentifier));
+  throw InputError(fmt::format("{} is not one of: {}, {}, {}, {}, {}FIELD", in_quotes(text),
+                               fmt::join(kRoleNames, ", "), kMeansCost, kMeansUnitCost, kMeansKey,
+                               kMeansIdentifier));
 }
 
 std::optional<std::size_t> Table::find(Role role) const {

@@ -32,7 +32,7 @@ std::string toml_rule(const Rule& rule) { return toml_string(rule.open ? "?" : r
 
 std::string toml_column(const Column& column) {
   std::string text = "  { header = " + toml_string(column.header);
-  if (column.role != Role::kListed || column.open)
+  if (column.role != Role::kListed || column.open || !column.means.empty())
     text += ", is = " + toml_string(column.open ? "?" : column.role_text());
   if (!column.currency.empty()) text += ", currency = " + toml_string(column.currency);
   if (column.per_dollar > 0) text += fmt::format(", per_dollar = {:.3g}", column.per_dollar);

@@ -24,6 +24,8 @@ struct Holding {
   std::optional<Amount> multiplier;  ///< The file's, for a feed that has none.
   std::string doubt;                 ///< Why it is not to be valued, if it is not.
   std::string means;                 ///< What `key` is: as its column says, or kMeansAlias.
+  std::optional<Amount> cost;        ///< With the sign of a short.
+  bool is_unit_cost = false;         ///< It is quoted as a price is, and has no such sign.
 
   bool operator==(const Holding&) const = default;
 };

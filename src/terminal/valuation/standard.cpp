@@ -19,6 +19,9 @@ std::optional<Column> standard_column(const std::string& header) {
   if (found == kRoles.end()) return {};
   Column column{header, found->second};
   if (found->first == kMeansKey) column.means = kMeansKey;
+  // A bare "cost" is of the row in some files and of a unit in others.
+  if (column.role == kListed && found->first != "cost")
+    column.means = found->first == "cost basis" ? kMeansCost : kMeansUnitCost;
   if (column.role == kListed)
     column.values = {{std::string(kBlank), {}}, {std::string(kZero), {}}, {std::string(kNumber), {}}};
   return column;

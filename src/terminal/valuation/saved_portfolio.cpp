@@ -1,0 +1,87 @@
+#include "terminal/valuation/saved_portfolio.h"
+
+#include <fmt/format.h>
+
+#include <mutex>
+
+#include "base/os/file.h"
+#include "base/record/commit.h"
+#include "base/record/text.h"
+#include "terminal/valuation/own_choices.h"
+
+namespace kestrel::valuation {
+namespace {
+
+constexpr std::uint64_t kSavedFormat = 1;
+/// So that their number has a bound too.
+constexpr std::uintmax_t kLeastSavedBytes = kMostSavedBytes / 1000;
+constexpr std::array kSavedTexts{&ValuationOptions::currency, &ValuationOptions::aliases,
+                                 &ValuationOptions::layout, &ValuationOptions::encoding,
+                                 &ValuationOptions::as_of};
+constexpr std::array kSavedLists{&ValuationOptions::prices, &ValuationOptions::within};
+
+std::filesystem::path saved_file(const std::filesystem::path& folder, const std::string& name) {
+  const std::string id = portfolio_id(name, {});
+  if (!is_named(id)) throw InputError("a saved portfolio needs a name: give --portfolio");
+  if (folder.empty()) throw InputError("there is no folder for this user's portfolios");
+  return folder / "saved" / id;
+}
+
+InputError none_saved(const std::string& name) {
+  return InputError("no portfolio is saved as " + in_quotes(name));
+}
+
+}  // namespace
+
+void save_portfolio(const std::filesystem::path& folder, const SavedPortfolio& portfolio,
+                    bool is_unconfirmed) try {
+  const std::filesystem::path file = saved_file(folder, portfolio.options.portfolio);
+  if (is_unconfirmed) throw InputError("the portfolio is not saved: confirm how its file is read first");
+  Bytes bytes;
+  Writer out(bytes);
+  out.varint(kSavedFormat);
+  out.text(portfolio.holdings);
+  for (const auto text : kSavedTexts) out.text(portfolio.options.*text);
+  for (const auto list : kSavedLists) write_names(out, portfolio.options.*list);
+  os::make_folder(file.parent_path());
+  // A daemon's threads take turns, and another program's save is refused meanwhile.
+  static std::mutex one_saver;
+  const std::scoped_lock turn(one_saver);
+  const os::Descriptor lock = os::lock_folder(file.parent_path());
+  std::uintmax_t all = bytes.size();
+  for (const auto& other : std::filesystem::directory_iterator(file.parent_path()))
+    all += other.path() == file ? 0 : std::max(other.file_size(), kLeastSavedBytes);
+  if (all > kMostSavedBytes)
+    throw InputError(fmt::format("the portfolios in {} would pass {} MiB or 1,000 files: delete some",
+                                 file.parent_path().string(), kMostSavedBytes >> 20U));
+  os::write_file(file, bytes, os::kPrivateFile);
+} catch (const std::system_error& error) {
+  throw InputError(error.what());
+}
+
+SavedPortfolio load_portfolio(const std::filesystem::path& folder, ValuationOptions options) try {
+  const std::filesystem::path file = saved_file(folder, options.portfolio);
+  if (!exists(file)) throw none_saved(options.portfolio);
+  const Bytes bytes = os::read_file(file);
+  Reader in(bytes);
+  if (in.varint() != kSavedFormat) throw FormatError("it is of another release");
+  SavedPortfolio portfolio{std::string(in.text()), std::move(options)};
+  const auto unless_given = [](auto& given, auto saved) {
+    if (given.empty()) given = std::move(saved);
+  };
+  for (const auto text : kSavedTexts) unless_given(portfolio.options.*text, in.text());
+  for (const auto list : kSavedLists) unless_given(portfolio.options.*list, read_names(in));
+  return portfolio;
+} catch (const std::system_error& error) {
+  throw InputError(error.what());
+} catch (const FormatError& error) {
+  throw InputError(fmt::format("the saved portfolio cannot be read, so save it again: {}", error.what()));
+}
+
+void forget_portfolio(const std::filesystem::path& folder, const std::string& name) try {
+  if (!remove(saved_file(folder, name))) throw none_saved(name);
+} catch (const std::system_error& error) {
+  throw InputError(error.what());
+}
+
+}  // namespace kestrel::valuation

@@ -1,0 +1,26 @@
+// Holdings that are kept under their portfolio's name, so that a spreadsheet can have them valued by a URL.
+#pragma once
+
+#include <filesystem>
+
+#include "kestrel/valuation.h"
+
+namespace kestrel::valuation {
+
+/// Of all that one user has saved. A daemon keeps them for every user of its machine.
+inline constexpr std::uintmax_t kMostSavedBytes = std::uintmax_t{64} << 20U;
+
+struct SavedPortfolio {
+  std::string holdings;
+  ValuationOptions options;  ///< Its name, and those that say how it is read and totalled.
+};
+
+/// `folder` is that of the user's layouts. All throw InputError. One whose reading `is_unconfirmed` is
+/// refused, since the choices that it was read under are not saved.
+void save_portfolio(const std::filesystem::path& folder, const SavedPortfolio& portfolio,
+                    bool is_unconfirmed);
+/// The one that the options name. Those that are given take the place of the saved ones.
+SavedPortfolio load_portfolio(const std::filesystem::path& folder, ValuationOptions options);
+void forget_portfolio(const std::filesystem::path& folder, const std::string& name);
+
+}  // namespace kestrel::valuation
