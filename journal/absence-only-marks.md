@@ -21,8 +21,10 @@ These were reasoned, and only the chosen ones were built.
 | Whose is an absent key? | Its source's, unless that declares `foreign_prefixes`. A wrong mark makes a total partial, and loses nothing. | Inferring it from rights, as before: a stream and a second provider have the same ones. |
 | A date from 0.5.0 | No load clears or deletes it until `--overrule old-marks` has accepted them all. | Judging by the source's columns, which may have changed since. |
 
-The Bloom filter of keys that were deleted long ago has gone too. After 14 million it marked one in a thousand new keys, which is a wrong
-answer. The exact set of the last four million stays. A tick for an older key is a write like any other, and lists it unmarked.
+The Bloom filter of keys that were deleted long ago went too, since after 14 million it marked one in a thousand new keys. That was a mistake, and it is back.
+Without it, a tick for a key older than the last four million listed it unmarked, in complete totals. Bounded memory must err one way, and a needless
+mark only makes a total partial, until the key's publisher clears it or a file lists it. To mark every key that a tick lists would err far more often, and
+an exact set would grow by 24 bytes a key for ever. The filter keeps the format of 0.6.0, so an upgraded feed forgets nothing.
 
 `EXPIRE` and `KESTREL.LEDGER OTHERS` went with the code. A loader of 0.6.0 asks for the latter, so it is refused, and cannot end a grace on an upgraded feed.
 

@@ -62,6 +62,26 @@ The guesses about a cash line's currency, a year in a label, the word "cash" in 
 - With one list of asks for choices and aliases, a firm's file of aliases silenced the question about a short. They are listed apart.
 - An answer on a column used to steer the guesses about the others. Without that, a table that was guessed to hold nothing needs two answers, where it needed one.
 
+## A sign that the file does not show
+
+A named portfolio that closed a short and later bought that symbol, in a file that marks neither, kept the minus. The choice held for any amount,
+which is more than had been shown. These options were reasoned, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| Bind the minus to the whole file | Every trade in any other share would ask about every short. |
+| Forget it when the row leaves | A short that is opened again would count as long, and be complete. |
+| **Bind it to its quantity, ask when the row leaves, and keep a closed row that asks at its return** | Chosen. It removed a condition from the proposer. |
+
+`minus below` over cash alone had the same cause. A layout now lists each title whose choice no row has shown, and asks at the first that does.
+That also covers a skipped title over rows that were all negative. Of the 688 ordinary files, 683 are still right at first try, and no trial's next day needs a step.
+
+## A key that is another record's ticker
+
+A symbol that was a key was never sought among the identifiers. To read the header would be a guess, so a column can now declare `key` or `identifier FIELD`.
+One that declares neither is sought in both, and a symbol that two records have is not valued. The cost falls on feeds with identifiers:
+such a file waits for the search, and is partial on a terminal that does not hear every channel, until its column is declared.
+
 ## What is left
 
-A named portfolio that sells a short and later buys that symbol, in a file that marks neither, keeps the minus. Its bytes are those of a short that was reopened.
+A short that becomes a long of the same quantity between two files has the same bytes in both. Cash that was chosen as owed still holds for any amount.

@@ -21,7 +21,7 @@ That alone failed a model tester within minutes: one `HSET` by hand froze that p
 complete total at yesterday's. So the log also keeps the keys with their written fields, up to 131,072 of them. That costs a lookup for each write, but only
 on a feed so small, or in a large one's first seconds. The same tester found a price's time and a halt that were still undone.
 
-Beyond that bound, the publisher's prefixes say for which keys a field is held. A stream that dies still holds its fields, and its silence makes totals partial.
+Beyond that bound, a load that would change a streamed field is refused until its column declares the live keys. A stream that dies still holds its fields, and its silence makes totals partial.
 
 ## Where the facts do not decide
 
@@ -34,10 +34,33 @@ A first design counted the write that lists a key. A program that lists options 
 Marked keys now stay for good, so a ticker can return for another company. Such a key takes all the file's values, unless the ledger
 dates its mark or its last write to the same day.
 
+## Past the bound
+
+At first every key within a stream's prefixes counted as streamed, so keys that it never wrote kept old prices in complete totals. Only the last option was built.
+
+| Option | Why not |
+|---|---|
+| Remember every key | It puts a lookup in a large table on the path of each tick, at up to three million a second. |
+| Remember what loads wrote, and call a value live if it differs | It costs a tick nothing, but a stream that has come back to the file's price looks like none. |
+| Believe the publisher's prefixes | They are rights, and no promise to write each key. |
+| **Refuse, and let the column declare `live_prefixes`** | Chosen. It costs one line in the source, once. |
+
+## Deciding at the commit
+
+The loader decided when it compared, so a value whose first tick came during the load was replaced.
+
+| Option | Why not |
+|---|---|
+| Refuse the batch, and compare again | At the open, first ticks come all the time, so the load might never end. |
+| Send each compared value, and write only if it still stands | It doubles a load, and misses a first tick that repeats the old price. |
+| **Name the fields with `KEEP`, and let the sequencer apply the same rule** | Chosen. It reads only the records that have become live, and a tick pays nothing. |
+
+The sequencer counts the earlier batches of the same version. Past the bound it cannot know either, so it refuses the batch as outdated, and the loader then asks.
+
 ## What remains
 
-- Past the bound, a stream holds a field for all keys within its prefixes, also those that it never writes. The plan counts the values that stay.
+- A column that declares more keys live than its streams write keeps their old prices. The plan counts the values that stay.
 - In a feed without publishers, one `HSET` by hand counts as a stream for that key.
 - Before an upgraded stream's first write, only prices and the fields that its rights name are protected.
-- The loader decides when it compares, so a value whose first tick comes during the load is replaced. The cure is for the sequencer to decide at the commit.
+- An occasional publisher's first write of a price during a load is replaced, where the load would have been refused had it come before.
 - A rebuild starts the record afresh.

@@ -9,7 +9,12 @@
 **Fix.** The package has a socket unit. systemd takes the port at boot, and the daemon serves a socket that it is passed if that is bound to its address. A command that is given
 `--daemon` asks the kernel who has the other end before it sends anything, and trusts the users that the libraries do. On a kernel that names no socket's owner, it cannot check.
 
-**What no program can mend.** A daemon that is started by hand has nobody to hold its port before it starts. A browser then gets the same bytes from it as from a stranger who
+**A page that is already open** came from the true daemon, so it can tell. Its scripts include a pass, whose key the daemon derives from a secret in its state folder,
+the pass's id and the caller's user. On each WebSocket the page sends only a fresh challenge, and its query and body follow once the proof has come on that same connection.
+A proof by a separate request would have left a moment between the check and the upload. Binding the key to the daemon's address was not enough either: a stranger
+can hold the page's connection, let the daemon have its port back, and pass the challenge on. The user in the key defeats that. `test_page_stranger.py` has both tests.
+
+**What no program can mend.** A daemon that is started by hand has nobody to hold its port before it starts. A browser that loads the page then gets the same bytes from it as from a stranger who
 copies it, since the page too comes from that port, and refusing both leaves no page. Such a daemon needs `--tls-certificate`, or a socket unit of its own.
 
 **Cost.** A request starts a stopped service. Another address must be named in the unit too. `--daemon` refuses another ordinary user's daemon.
