@@ -67,8 +67,9 @@ class TestFeed : public FeedRecords {
     for (std::size_t at = 0; at < batches.size(); ++at)
       waiting[at].submission.batch = std::make_shared<const Batch>(parsed(batches[at]));
     const loads::LoadState loads = with_streams(state_->loads());
-    sequencer::ProposalBuilder builder(state_->store(), state_->server_state().retries, loads, nullptr,
-                                       SIZE_MAX);
+    sequencer::LaneLessons lessons;
+    sequencer::ProposalBuilder builder(state_->store(), state_->server_state().retries, loads, lessons,
+                                       nullptr, SIZE_MAX);
     for (std::size_t done = 0; done < waiting.size();) done += builder.add(std::span(waiting).subspan(done));
     sequencer::Proposal proposal = std::move(builder).finish({kMaxReportBytes}, {}, true);
     apply({.channels = {{proposal.changes.front()}}, .loads = proposal.loads});
