@@ -1,6 +1,6 @@
 # The live code
 
-This supersedes the section of that name in [the design of format 4](air-format-4.md). Its page, `docs/formats/live-code.md` in 0.6.0, has the bytes.
+This supersedes the section of that name in [the design of format 4](air-format-4.md). Its page among the formats of 0.6.0 has the bytes.
 [A later entry](live-code-by-default.md) supersedes its figures, its scans and its last section.
 
 ## The problem

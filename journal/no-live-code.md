@@ -1,7 +1,7 @@
 # Deleting the live code
 
 This supersedes [the live code](live-code.md) and [the live code by default](live-code-by-default.md). Its last commit is 30f9d16f, and
-release 0.6.0 (bfdabda4) has it with its page, `docs/formats/live-code.md`.
+release 0.6.0 (bfdabda4) has it with a page on its format.
 
 ## The problem
 
