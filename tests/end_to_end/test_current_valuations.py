@@ -84,14 +84,30 @@ def test_names_that_outgrow_the_cache_are_checked(make_feed, tmp_path):
         pytest.fail("the file waits for names that are no longer asked for")
 
 
-def test_a_pinned_valuation_waits_for_names(make_feed, tmp_path):
+def with_names(names, keys):
+    return "Symbol,Name,Qty\n" + "".join(f"{key},N{names[key]},1\n" for key in keys)
+
+
+def test_a_pinned_valuation_waits_for_the_names_that_check_its_file(make_feed, tmp_path):
     feed, names = with_slow_names(make_feed)
     held = list(names)[::500]
     with Daemon(feed, tmp_path / "state") as daemon:
         assert daemon.call("/v1/read?key=K00000&field=last")[0] == 200
         soon = time.time_ns() + 10**9
-        _, valuation = daemon.call(f"/v1/value?at_ns={soon}", "".join(f"{key},1\n" for key in held))
+        _, valuation = daemon.call(f"/v1/value?at_ns={soon}", with_names(names, held))
     assert [position["matched_name"] for position in valuation["positions"]] == [names[key] for key in held]
+
+
+@pytest.mark.parametrize("pinned", [False, True])
+def test_a_total_does_not_wait_for_names_that_are_only_shown(make_feed, tmp_path, pinned):
+    feed, names = with_slow_names(make_feed, "--cache-bytes", 600_000, rate=500_000)
+    held = list(names)[::500]
+    with Daemon(feed, tmp_path / "state") as daemon:
+        assert daemon.call("/v1/read?field=last" + "".join(f"&key={key}" for key in held))[0] == 200
+        at = f"&at_ns={time.time_ns() + 10**9}" if pinned else ""
+        _, valuation = daemon.call(f"/v1/value?timeout_ms=110000{at}", "".join(f"{key},1\n" for key in held))
+    assert valuation["totals"][0]["value"] == "30.00", valuation
+    assert not all(position["matched_name"] for position in valuation["positions"])
 
 
 def test_a_pinned_valuation_is_not_given_once_its_terminal_is_stale(make_feed, tmp_path):
@@ -104,7 +120,7 @@ def test_a_pinned_valuation_is_not_given_once_its_terminal_is_stale(make_feed, t
         outage = threading.Timer(1.5, feed.kill)
         outage.start()
         path = f"/v1/value?at_ns={time.time_ns() + 5 * 10**8}&timeout_ms=8000"
-        status, valuation = daemon.call(path, "".join(f"{key},1\n" for key in held))
+        status, valuation = daemon.call(path, with_names(names, held))
         outage.join()
     # Only one that had all its names before the outage may be given.
     assert status in (200, 409, 503), valuation
@@ -115,6 +131,7 @@ def test_a_pinned_valuation_goes_without_names_that_do_not_air_in_time(make_feed
     # The answer is due in the last eighth of the snapshot's life, which is over 5 s at this rate.
     feed, names = with_slow_names(make_feed, "--cache-bytes", 600_000, rate=500_000)
     held = "".join(f"{key},1\n" for key in list(names)[::500])
+    named = with_names(names, list(names)[::500])
     thinned, chance = threading.Event(), random.Random(1)
 
     def forward(packet, out):
@@ -127,7 +144,7 @@ def test_a_pinned_valuation_goes_without_names_that_do_not_air_in_time(make_feed
             next_update(prices, is_live)
             thinned.set()
             soon = time.time_ns() + 5 * 10**9
-            status, valuation = daemon.call(f"/v1/value?at_ns={soon}&timeout_ms=110000", held)
+            status, valuation = daemon.call(f"/v1/value?at_ns={soon}&timeout_ms=110000", named)
     assert status == 200 and valuation["totals"][0]["value"] == "30.00", valuation
 
 
@@ -250,13 +267,14 @@ def test_a_valuation_asks_for_its_rates_before_it_waits_for_names(make_feed, tmp
     # Neither fits the cache, and the names take many times as long to air as the prices.
     dice = random.Random(1)
     keys = [f"K{n:05}" for n in range(60_000)]
-    records = "".join(f"{key},{dice.randrange(10**12)},EUR,{dice.randbytes(100).hex()}\n" for key in keys)
+    drawn = {key: (dice.randrange(10**12), dice.randbytes(100).hex()) for key in keys}
+    records = "".join(f"{key},{price},EUR,{name}\n" for key, (price, name) in drawn.items())
     fields = [field | {"width": 200} if field["name"] == "name" else field for field in NAMED["fields"]]
     schema = CONVERTING | {"fields": fields, "groups": [["last", "currency"]]}
     schema["valuation"] = schema["valuation"] | {"price": ["last"], "rate_key": "K3{from}{to}"}
     records = "symbol,last,currency,name\nK3EURUSD,2,USD,x\n" + records
     feed = make_feed("--cache-bytes", 300_000, schema=schema, records=records, rate=2_000_000)
-    held = "".join(f"{key},1\n" for key in keys[::1000])
+    held = with_names({key: name for key, (_, name) in drawn.items()}, keys[::1000])
 
     def has_rate_and_awaits_names(line):
         assert not is_live(line)
