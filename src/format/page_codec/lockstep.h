@@ -26,7 +26,7 @@ class Lockstep {
     Set lanes = Set::first(jobs.size());
     for (int row = 0; !lanes.empty(); ++row) {
       if (!decode_row(row, lanes, kMostScratchBytes - fixed_bytes)) return false;
-      if (jobs.front().finding != nullptr) lanes = search(jobs, row, lanes);
+      if (!jobs.front().findings.empty()) lanes = search(jobs, row, lanes);
       if (jobs.front().page.columns != nullptr) deliver_texts(jobs, row, lanes);
       for (const std::size_t lane : lanes.where([&](std::size_t at) { return next_rows_[at] == row; })) {
         deliver(row, lane);
@@ -61,7 +61,8 @@ class Lockstep {
       in_.open(lane, job.bytes);
       deliveries_[lane] = job.deliveries;
       next_rows_[lane] = job.deliveries.empty() ? job.rows - 1 : job.deliveries.front().row;
-      sought_endings_[lane++] = job.finding != nullptr ? ending_of(job.sought) : 0;
+      for (Finding& finding : job.findings) finding = {finding.sought, finding.place, ending_of(finding.sought)};
+      unfound_[lane++] = job.findings.size();
     }
   }
 
@@ -163,20 +164,20 @@ class Lockstep {
     return word;
   }
 
-  /// Returns the lanes that have not found their text.
+  /// Returns the lanes that have not found all their texts.
   Set search(std::span<const SegmentJob> jobs, int row, Set lanes) {
     const TextColumn<kWidth>& column = sheet_.text(0);
     for (const std::size_t lane : Set(lanes)) {
-      // If the column has check digits, the ending that is sought may have one more character.
       const std::uint64_t ending = column.ending(row, lane);
-      const std::uint64_t sought = sought_endings_[lane];
-      if (row != 0 && ending != sought && ending >> 8U != sought << 8U >> 8U) continue;
-      const SegmentJob& job = jobs[lane];
-      const int order = compare(column.text(row, lane), job.sought, lane);
-      if (row == 0) job.finding->begins_after = order > 0;
-      if (order != 0 || !has_value(0, row, lane)) continue;
-      job.finding->row = static_cast<std::uint8_t>(row);
-      lanes.remove(lane);
+      for (Finding& finding : jobs[lane].findings) {
+        // If the column has check digits, the ending that is sought may have one more character.
+        if (row != 0 && ending != finding.ending && ending >> 8U != finding.ending << 8U >> 8U) continue;
+        const int order = compare(column.text(row, lane), finding.sought, lane);
+        if (row == 0) finding.begins_after = order > 0;
+        if (order != 0 || finding.row || !has_value(0, row, lane)) continue;
+        finding.row = static_cast<std::uint8_t>(row);
+        if (--unfound_[lane] == 0) lanes.remove(lane);
+      }
     }
     return lanes;
   }
@@ -195,7 +196,7 @@ class Lockstep {
   SymbolReader<Engine> in_;
   Lanes<std::uint32_t, kWidth> given_{};  ///< The length of all texts so far, repeated ones too.
   Lanes<int, kWidth> next_rows_{};        ///< The next to be delivered, or else the last.
-  Lanes<std::uint64_t, kWidth> sought_endings_{};
+  Lanes<std::size_t, kWidth> unfound_{};
   std::array<std::span<const Delivery>, kWidth> deliveries_;
 };
 

@@ -70,69 +70,81 @@ void read_from_plain_page(const PageModel& model, const PageLayout& layout, std:
   }
 }
 
-/// The search for one text among some of a page's segments.
-struct Search {
-  WantedText* wanted = nullptr;
-  std::size_t begin = 0;  ///< The segments that may hold it.
-  std::size_t end = 0;
-  Finding finding;
-
-  [[nodiscard]] std::size_t middle() const { return (begin + end) / 2; }
-};
-
-/// Searches pages of one text column that ascends, each step of all searches side by side.
+/// Searches pages of one text column that ascends, each step of all searches side by side. The texts of one
+/// page share each step until their ways part.
 class Searcher {
  public:
-  Searcher(const PageModel& model, Vectors vectors) : model_(model), vectors_(vectors) {}
+  /// All that are added are parts of `wanted`.
+  Searcher(const PageModel& model, std::span<WantedText> wanted, Vectors vectors)
+      : model_(model), wanted_(wanted), vectors_(vectors) {
+    findings_.reserve(wanted.size());  // Searches point into it.
+  }
 
   void add(const PageLayout& layout, std::span<WantedText> wanted) {
+    if (layout.segments.empty()) return;
     const std::size_t begin = segments_.size();
+    const bool is_reordered = layout.form == PageForm::kReordered;
     for (const ByteView bytes : layout.segments) {
       const RowSlots rows = layout.rows(segments_.size() - begin);
-      segments_.push_back({bytes, static_cast<std::uint32_t>(slots_.size()), static_cast<int>(rows.size())});
-      slots_.insert(slots_.end(), rows.begin(), rows.end());
+      segments_.push_back({bytes, static_cast<std::uint32_t>(is_reordered ? slots_.size() : rows.front()),
+                           static_cast<std::uint16_t>(rows.size()), is_reordered});
+      if (is_reordered) slots_.insert(slots_.end(), rows.begin(), rows.end());
     }
-    if (layout.segments.empty()) return;
-    for (WantedText& text : wanted) searches_.push_back({&text, begin, segments_.size()});
+    for (const WantedText& text : wanted)
+      findings_.push_back({text.text, static_cast<std::size_t>(&text - wanted_.data())});
+    searches_.push_back({std::span(findings_).last(wanted.size()), begin, segments_.size()});
   }
 
   void finish() {
     while (halve()) continue;
-    for (Search& search : searches_) add_job(search, segments_[search.begin].rows);
+    for (const Search& search : searches_) add_job(search, segments_[search.begin].rows);
     run();
     for (const Search& search : searches_) {
-      if (search.finding.row)
-        search.wanted->slot = slots_[segments_[search.begin].first_slot + *search.finding.row];
+      const Segment& segment = segments_[search.begin];
+      for (const Finding& finding : search.findings) {
+        if (!finding.row) continue;
+        const std::size_t place = segment.first + *finding.row;
+        wanted_[finding.place].slot = segment.is_reordered ? slots_[place] : place;
+      }
     }
   }
 
  private:
   struct Segment {
     ByteView bytes;
-    std::uint32_t first_slot;  ///< In `slots_`.
-    int rows;
+    std::uint32_t first;  ///< Its first slot, or if it is reordered, that one's place in `slots_`.
+    std::uint16_t rows;
+    bool is_reordered;
+  };
+  struct Search {
+    std::span<Finding> findings;
+    std::size_t begin = 0;  ///< The segments that may hold them.
+    std::size_t end = 0;
+
+    [[nodiscard]] std::size_t middle() const { return (begin + end) / 2; }
   };
 
   /// Narrows each search by the first row of its middle segment. Returns false once all have one segment.
   bool halve() {
-    for (Search& search : searches_) {
+    for (const Search& search : searches_) {
       if (search.end - search.begin > 1) add_job(search, 1);
     }
     if (jobs_.empty()) return false;
     run();
-    for (Search& search : searches_) {
-      const std::size_t middle = search.middle();
-      if (search.end - search.begin > 1) (search.finding.begins_after ? search.end : search.begin) = middle;
+    for (std::size_t at = searches_.size(); at-- > 0;) {
+      const Search whole = searches_[at];
+      if (whole.end - whole.begin == 1) continue;
+      const std::span<Finding> later = std::ranges::partition(whole.findings, &Finding::begins_after);
+      const Search lower{whole.findings.first(whole.findings.size() - later.size()), whole.begin, whole.middle()};
+      const Search upper{later, whole.middle(), whole.end};
+      searches_[at] = later.empty() ? lower : upper;
+      if (!later.empty() && !lower.findings.empty()) searches_.push_back(lower);
     }
     return true;
   }
 
-  void add_job(Search& search, int rows) {
-    search.finding = {};
-    jobs_.push_back({.bytes = segments_[search.middle()].bytes,
-                     .rows = rows,
-                     .sought = search.wanted->text,
-                     .finding = &search.finding});
+  void add_job(const Search& search, int rows) {
+    jobs_.push_back({.bytes = segments_[search.middle()].bytes, .rows = rows, .findings = search.findings});
   }
 
   void run() {
@@ -142,9 +154,11 @@ class Searcher {
   }
 
   const PageModel& model_;
+  std::span<WantedText> wanted_;
   Vectors vectors_;
   std::vector<Segment> segments_;
   std::vector<std::uint8_t> slots_;
+  std::vector<Finding> findings_;
   std::vector<Search> searches_;
   std::vector<SegmentJob> jobs_;
 };
@@ -153,7 +167,7 @@ class Searcher {
 class Scanner {
  public:
   /// From this many texts, it is quicker than a search for each.
-  static constexpr std::size_t kManyTexts = 10;
+  static constexpr std::size_t kManyTexts = 48;
 
   Scanner(const PageModel& model, Vectors vectors) : model_(model), vectors_(vectors) {}
 
@@ -259,7 +273,7 @@ void read_rows(const PageModel& model, std::span<const WantedRow> wanted, FlatVa
 }
 
 void find_texts(const PageModel& model, std::span<WantedText> wanted, Vectors vectors) {
-  Searcher searcher(model, vectors);
+  Searcher searcher(model, wanted, vectors);
   Scanner scanner(model, vectors);
   by_page(model, wanted, [&](const PageLayout& layout, std::span<WantedText> texts) {
     for (WantedText& text : texts) text.slot.reset();

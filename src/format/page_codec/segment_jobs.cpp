@@ -66,7 +66,8 @@ Vectors best_vectors() {
 
 void run_jobs(const PageModel& model, std::span<SegmentJob> jobs, FlatValues& values, Vectors vectors) {
   // Segments that are decoded together should end together.
-  std::ranges::sort(jobs, std::greater(), &SegmentJob::rows);
+  if (!std::ranges::is_sorted(jobs, std::greater(), &SegmentJob::rows))
+    std::ranges::sort(jobs, std::greater(), &SegmentJob::rows);
   jobs = run_side_by_side(jobs, kFewToDecode, vectors,
                           [&]<typename Engine>(Engine, std::span<const SegmentJob> left) {
                             return run_jobs_on<Engine>(model, left, values);

@@ -13,8 +13,11 @@ struct Delivery {
   std::size_t first_cell = 0;
 };
 
-/// What a search of a segment of one text column found.
+/// A text that is sought in a segment of one text column, and what was found.
 struct Finding {
+  std::string_view sought;
+  std::size_t place = 0;            ///< The caller's own.
+  std::uint64_t ending = 0;         ///< The decoder's own.
   std::optional<std::uint8_t> row;  ///< The one that holds the text.
   bool begins_after = false;        ///< The first row sorts after the text.
 };
@@ -32,8 +35,7 @@ struct SegmentJob {
   int rows = 0;  ///< At least one.
 
   std::span<const Delivery> deliveries;  ///< In the order of their rows.
-  std::string_view sought;
-  Finding* finding = nullptr;           ///< If there is one, the job is a search.
+  std::span<Finding> findings;  ///< If there are any, the job is a search.
   WholePage page;                       ///< If it has columns, every row is wanted.
   const std::uint8_t* slots = nullptr;  ///< Of those rows.
 };

@@ -3,6 +3,7 @@
 
 #include "base/config/terminal_config.h"
 #include "terminal/runtime/inners.h"
+#include "terminal/runtime/reading_pace.h"
 #include "terminal/runtime/shared_state.h"
 #include "terminal/runtime/state_folder.h"
 
@@ -31,6 +32,7 @@ class OwnTerminal : public Terminal::Inner {
   class Running;
 
   std::shared_ptr<SharedState> state_;
+  ReadingPace pace_;
   std::mutex mutex_;  ///< Guards `running_`.
   std::unique_ptr<Running> running_;
 };
