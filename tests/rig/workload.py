@@ -24,11 +24,14 @@ def air_options(workload: Path) -> list[str]:
 
 
 @contextlib.contextmanager
-def playing_market(folder: Path, scale: float, seconds: int) -> Iterator[Path]:
-    """Writes `market` in the folder and plays it on one server. Gives the terminal file."""
+def playing_market(folder: Path, scale: float, seconds: int, valuation: object = None) -> Iterator[Path]:
+    """Plays `market` on one server, with any rules of valuation. Gives the terminal file."""
     market = folder / "market"
     length = ["--seconds", 1, "--tail-seconds", seconds, "--terminals", 1]
     run(KESTREL_LAB, "generate", "market", "--out", market, "--scale", scale, *length)
+    if valuation is not None:
+        schema = market / "schema.json"
+        schema.write_text(json.dumps({**json.loads(schema.read_text()), "valuation": valuation}))
     feed = Feed.create(folder / "feed", "--servers", 1, *record_options(market), *air_options(market))
     play = [KESTREL_LAB, "play", market, "--to", f"127.0.0.1:{feed.servers[0].port}"]
     with feed.running_locally(folder / "log"), running(*play, log=folder / "log") as player:

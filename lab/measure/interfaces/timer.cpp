@@ -8,6 +8,7 @@
 #include <hiredis/hiredis.h>
 #include <kestrel/kestrel.h>
 #include <kestrel/terminal.h>
+#include <kestrel/valuation.h>
 #include <lmdb.h>
 
 #include <algorithm>
@@ -15,6 +16,7 @@
 #include <iostream>
 #include <numeric>
 #include <random>
+#include <set>
 #include <thread>
 
 namespace {
@@ -156,6 +158,15 @@ class CppReader {
   Read by_names(Keys keys, bool flat) {
     return reading({.keys = std::move(keys), .fields = kFields, .flat = flat});
   }
+  Read whole(Keys keys) { return reading({.keys = std::move(keys), .flat = true}); }
+  Read valued(const Keys& keys) {
+    std::string holdings = "symbol,quantity\n";
+    for (const std::string& key : std::set(keys.begin(), keys.end())) holdings += key + ",10\n";
+    return [this, holdings, count = keys.size()] {
+      const kestrel::PortfolioValue value = kestrel::PortfolioValuer(terminal_, holdings).value(kPatience);
+      return count - std::ranges::count(value.lines, "", &kestrel::PortfolioValue::Line::value);
+    };
+  }
   Read by_handles(Keys keys) {
     return reading(
         {.fields = kFields, .handles = terminal_.resolve(std::move(keys), kPatience), .flat = true});
@@ -252,7 +263,9 @@ void time_new_keys(Stopwatch& stopwatch, const char* file, Stores& stores) {
                   {"C++, flat", [&] { return cpp.by_names(stopwatch.draw(), true); }},
                   {"C++, flat, by handles", [&] { return cpp.by_handles(stopwatch.draw()); }},
                   {"C++, records", [&] { return cpp.by_names(stopwatch.draw(), false); }},
-                  {"C++, attaching and reading", attaching}});
+                  {"C++, attaching and reading", attaching},
+                  {"Whole records: C++", [&] { return cpp.whole(stopwatch.draw()); }},
+                  {"Valuation: C++", [&] { return cpp.valued(stopwatch.draw()); }}});
 }
 
 /// One way at a time, since each would otherwise find the work done by the one before.

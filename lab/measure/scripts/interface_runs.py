@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Times reads of 1, 500 and 50,000 prices from a daemon through each interface, beside Redis and LMDB.
 
-The daemon follows `market` with its updates. The two stores hold only the first prices and take no updates,
-which favours them. Each cell is the median and the 99th percentile, in microseconds. It needs the packages
-redis-server and liblmdb-dev.
+It also times new valuations of as many lines, whole records, and whole commands. The daemon follows `market`
+with its updates. The two stores hold only the first prices and take no updates, which favours them. Each cell
+is the median and the 99th percentile, in microseconds. It needs the packages redis-server and liblmdb-dev.
 """
 
 import argparse
@@ -31,6 +31,9 @@ import kestrel  # noqa: E402
 
 TIMERS = ROOT / "lab/measure/interfaces"
 FIELDS = ["bid", "ask", "last"]
+RULES = {"price": ["last", "bid"], "currency": "currency", "multiplier": "multiplier", "name": "name"}
+MOST_LINES = 5000
+PARTIAL_STATUS = 4
 Timing = tuple[str, list[float]]
 
 
@@ -64,14 +67,33 @@ def time_in_python(config: Path, market: list[str], count: int, reads: int) -> I
         connection.request("POST", "/v1/read", json.dumps({"keys": keys, "fields": FIELDS}))
         return list(json.load(connection.getresponse())["records"])
 
+    def by_command(keys: list[str]) -> Sized:
+        run(KESTREL, "read", "--config", config, "--fields", ",".join(FIELDS), "--", *keys)
+        return keys
+
+    def valued_by_command(keys: list[str]) -> Sized:
+        holdings = "symbol,quantity\n" + "".join(f"{key},10\n" for key in keys)
+        done = run(KESTREL, "value", "/dev/stdin", "--config", config, input=holdings, check=False)
+        assert done.returncode in (0, PARTIAL_STATUS), done.stderr
+        return keys
+
+    def using_a_few(watch: kestrel.Watch, keys: list[str]) -> Sized:
+        answer = watch.read()
+        for key in keys:
+            assert answer[key] is None or len(answer[key] or {}) == len(FIELDS)
+        return answer
+
+    yield "The command", timed(by_command) if count <= MOST_LINES else []
+    yield "Valuation: the command", timed(valued_by_command) if count <= MOST_LINES else []
     connection = http.client.HTTPConnection("127.0.0.1", 7800)
     yield "HTTP, from Python", timed(over_http)
     with kestrel.Terminal(config, sharing="attached") as terminal:
         yield "Python", timed(lambda keys: terminal.read(keys, FIELDS))
         try:
-            with terminal.watch(random.sample(market, count), FIELDS) as watch:
+            watched = random.sample(market, count)
+            with terminal.watch(watched, FIELDS) as watch:
                 watch.read()
-                yield "Watched: Python", timed(lambda _: watch.read())
+                yield "Watched: Python", timed(lambda _: using_a_few(watch, watched[:5]))
         except kestrel.Refused:
             yield "Watched: Python", []
 
@@ -79,7 +101,7 @@ def time_in_python(config: Path, market: list[str], count: int, reads: int) -> I
 def measure(config: Path, folder: Path, sizes: list[int], most_reads: int) -> None:
     prices, timer, library = folder / "prices.tsv", folder / "timer", BUILD / "library"
     links = [f"-L{library}", f"-Wl,-rpath,{library}", "-lkestrel", "-lkestrel-c", "-lhiredis", "-llmdb"]
-    run("g++", "-std=c++20", "-O2", f"-I{ROOT}/include", TIMERS / "timer.cpp", "-o", timer, *links)
+    run("g++", "-std=c++20", "-O2", f"-I{BUILD}/../include", TIMERS / "timer.cpp", "-o", timer, *links)
     java = ["java", f"-Djna.library.path={library}", "-cp", BUILD / "java/kestrel.jar", TIMERS / "Timer.java"]
     market = write_prices(folder / "market/records.csv", prices)
     wait_until((folder / "redis").exists, "Redis")
@@ -87,6 +109,7 @@ def measure(config: Path, folder: Path, sizes: list[int], most_reads: int) -> No
     with kestrel.Terminal(config, sharing="attached") as terminal:
         for _ in terminal.scan_all(fields=FIELDS, timeout=300):  # Until the cache is warm.
             pass
+        terminal.read(random.sample(market, min(len(market), MOST_LINES)), timeout=300)
     cells = defaultdict(list)
     for count in sizes:
         reads = max(5, most_reads * 500 // max(count, 500))
@@ -96,7 +119,7 @@ def measure(config: Path, folder: Path, sizes: list[int], most_reads: int) -> No
             *time_in_python(config, market, count, reads),
         ):
             ranks = [sorted(times)[int(share * len(times))] for share in (0.5, 0.99) if times]
-            cells[name].append(" / ".join(f"{each:,.{int(each < 100)}f}" for each in ranks) or "refused")
+            cells[name].append(" / ".join(f"{each:,.{int(each < 100)}f}" for each in ranks) or "-")
     table_head("Keys", *(f"{count:,}" for count in sizes))
     for name, row in sorted(cells.items(), key=lambda item: item[0].startswith("Watched")):
         table_row(name, *row)
@@ -112,7 +135,7 @@ def main() -> None:
     enter_network_namespace()
     with (
         tempfile.TemporaryDirectory() as name,
-        playing_market(Path(name), options.scale, options.seconds) as config,
+        playing_market(Path(name), options.scale, options.seconds, RULES) as config,
     ):
         folder = Path(name)
         os.environ["XDG_STATE_HOME"] = name

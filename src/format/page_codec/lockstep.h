@@ -61,7 +61,8 @@ class Lockstep {
       in_.open(lane, job.bytes);
       deliveries_[lane] = job.deliveries;
       next_rows_[lane] = job.deliveries.empty() ? job.rows - 1 : job.deliveries.front().row;
-      for (Finding& finding : job.findings) finding = {finding.sought, finding.place, ending_of(finding.sought)};
+      for (Finding& finding : job.findings)
+        finding = {finding.sought, finding.place, ending_of(finding.sought)};
       unfound_[lane++] = job.findings.size();
     }
   }

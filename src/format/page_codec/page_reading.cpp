@@ -135,7 +135,8 @@ class Searcher {
       const Search whole = searches_[at];
       if (whole.end - whole.begin == 1) continue;
       const std::span<Finding> later = std::ranges::partition(whole.findings, &Finding::begins_after);
-      const Search lower{whole.findings.first(whole.findings.size() - later.size()), whole.begin, whole.middle()};
+      const Search lower{whole.findings.first(whole.findings.size() - later.size()), whole.begin,
+                         whole.middle()};
       const Search upper{later, whole.middle(), whole.end};
       searches_[at] = later.empty() ? lower : upper;
       if (!later.empty() && !lower.findings.empty()) searches_.push_back(lower);

@@ -35,9 +35,9 @@ struct SegmentJob {
   int rows = 0;  ///< At least one.
 
   std::span<const Delivery> deliveries;  ///< In the order of their rows.
-  std::span<Finding> findings;  ///< If there are any, the job is a search.
-  WholePage page;                       ///< If it has columns, every row is wanted.
-  const std::uint8_t* slots = nullptr;  ///< Of those rows.
+  std::span<Finding> findings;           ///< If there are any, the job is a search.
+  WholePage page;                        ///< If it has columns, every row is wanted.
+  const std::uint8_t* slots = nullptr;   ///< Of those rows.
 };
 
 /// Does the jobs, and changes their order. Throws FormatError.

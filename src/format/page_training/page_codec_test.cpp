@@ -239,8 +239,8 @@ TEST(PageCodec, FindsTextsInAnyOrder) {
         const std::string text(pages[1].text(slot));
         texts.insert(texts.end(), {text, text + "~", "~" + text, text.substr(0, text.size() - 1) + "~"});
       }
-      // Texts that stand together on one page are found by a scan, and others by a search.
-      for (const std::size_t together : {1, 64}) {
+      // Many texts that stand together on one page are found by a scan, and fewer share a search.
+      for (const std::size_t together : {1, 6, 37, 64}) {
         std::vector<page_codec::WantedText> wanted;
         for (std::size_t at = 0; at < 2 * texts.size(); ++at)
           wanted.push_back({coded[(at / together + at / texts.size()) % 2], texts[at % texts.size()], 7});
