@@ -34,6 +34,7 @@ Start with [the job and the baseline](job-and-baseline.md), then [the flat disks
 | [ring-cuts](ring-cuts.md) | Cut from old reports the chunks whose pages have aired again, and recode only in bursts. A market that only just fits fell from 5 or 6% of a core to 1.4%. | Where prices are recoded, by terminal-costs |
 | [price-stall](price-stall.md) | Let prices pass slower calls, and wake on the reports' socket. Their longest wait in an overload fell from 4.75 s to 0.39. | What it left, by terminal-costs |
 | [terminal-costs](terminal-costs.md) | In a flood of reports, keep pages ahead of snapshots: whole records fell from 29 s to 31 ms. Cheaper cuts and sums save about a tenth of the core's time. | |
+| [cached-reads](cached-reads.md) | Value a new portfolio by one read and one reading of its file, and index only the reports that reads keep searching. A valuation fell from 36 ms to 15. | |
 | [first-reads](first-reads.md) | Give keys handles, which halve a read of prices, and evict a desk's own market last. | |
 | [announced-cycle](announced-cycle.md) | Announce only the cycle that was measured. It was up to 6.2 times the real one, and is now within 1.25. | |
 | [starved-reads](starved-reads.md) | Spend idle air on repair, and let range reads and added fields finish. A small feed is back 0.6 s after a 10 s fade, where it took 3 s. | |
