@@ -307,13 +307,15 @@ void write_ids(bits::BitWriter& out, std::span<const RecordId> ids) {
   for (std::size_t at = 0; at < gaps.size(); ++at) gaps[at] = ids[at + 1] - ids[at] - 1;
   const GapCode code = GapSurvey(gaps).best_code();
   unsigned highest_rank = 0;
-  for (const std::uint32_t gap : gaps) highest_rank = std::max(highest_rank, code.rank_of(gap));
+  std::vector<unsigned> gap_ranks(gaps.size());
+  for (std::size_t at = 0; at < gaps.size(); ++at)
+    highest_rank = std::max(highest_rank, gap_ranks[at] = code.rank_of(gaps[at]));
   std::vector<GapBin> bins(highest_rank + 1);
   code.fill(bins);
   bits::BitWriter ranks;
   bits::BitWriter places;
-  for (const std::uint32_t gap : gaps) {
-    const unsigned rank = code.rank_of(gap);
+  for (std::size_t at = 0; const std::uint32_t gap : gaps) {
+    const unsigned rank = gap_ranks[at++];
     ranks.unary(rank);
     places.bits(gap - bins[rank].lowest, bins[rank].width);
   }

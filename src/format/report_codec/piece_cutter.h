@@ -1,6 +1,8 @@
 // Gathers changes into pieces that are each small enough to decode in bounded memory.
 #pragma once
 
+#include <utility>
+
 #include "format/report_codec/plain_piece.h"
 
 namespace kestrel::report_codec {
@@ -37,13 +39,14 @@ class PieceCutter {
   std::size_t fill(PlainPiece& piece, const CellList& list, std::span<const EditCell> cells,
                    std::span<const GroupSet> groups_by_field) {
     std::vector<EditCell>& taken = piece.edits.cells;
-    const std::size_t before = taken.size();
-    taken.resize(before + std::min(cells.size(), most_bytes_ / sizeof(Value) + kMaxFields + 1));
-    EditCell* next = taken.data() + before;
+    if (taken.empty()) taken.reserve(std::min(list.cells.size(), most_bytes_ / sizeof(Value) + kMaxFields));
+    EditCell* next = block_.data();
     std::size_t bytes = bytes_;
     GroupSet groups = 0;
     std::size_t at = 0;
     for (; at < cells.size() && (bytes < most_bytes_ || cells[at].id == cells[at - 1].id); ++at) {
+      if (next == &block_.back())
+        taken.insert(taken.end(), block_.data(), std::exchange(next, block_.data()));
       const GroupSet group = groups_by_field[cells[at].field];
       *next = cells[at];
       if (std::max(next->kind, next->old_kind) >= EditCell::Kind::kText && group != 0) [[unlikely]] {
@@ -55,7 +58,7 @@ class PieceCutter {
       bytes += count * sizeof(Value);
       groups |= group;
     }
-    taken.resize(static_cast<std::size_t>(next - taken.data()));
+    taken.insert(taken.end(), block_.data(), next);
     bytes_ = bytes;
     piece.last = std::max(piece.last, taken.back().id);
     piece.groups |= groups;
@@ -78,6 +81,7 @@ class PieceCutter {
   std::size_t most_bytes_;
   std::size_t bytes_ = 0;
   std::vector<PlainPiece> pieces_;
+  std::array<EditCell, 128> block_;  ///< Those on their way to a piece.
 };
 
 }  // namespace kestrel::report_codec

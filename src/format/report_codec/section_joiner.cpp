@@ -78,15 +78,21 @@ class EditRun {
 EditCell* merge_parts(EditRun::Part& first, EditRun::Part& other, CellList& merged, EditCell* out) {
   const EditCell* left = first.next;
   const EditCell* right = other.next;
-  for (; left != first.end && right != other.end; ++out) {
-    require_in_order(left->order() != right->order());
-    const auto from_other = static_cast<std::size_t>(right->order() < left->order());
+  const EditCell* const left_end = first.end;
+  const EditCell* const right_end = other.end;
+  bool repeats = false;
+  for (; left != left_end && right != right_end; ++out) {
+    const std::uint64_t left_order = left->order();
+    const std::uint64_t right_order = right->order();
+    repeats |= left_order == right_order;
+    const auto from_other = static_cast<std::size_t>(right_order < left_order);
     *out = *std::array{left, right}[from_other];
     left += 1 - from_other;
     right += from_other;
     if (out->has_text()) [[unlikely]]
       merged.take_texts(*out, *(from_other != 0 ? other : first).list);
   }
+  require_in_order(!repeats);
   first.next = left;
   other.next = right;
   return out;

@@ -40,7 +40,7 @@ void RecentWrites::begin_version() {
   chosen_.clear();
 }
 
-void RecentWrites::chosen(const Waiting& batch, bool is_closed) {
+[[gnu::flatten]] void RecentWrites::chosen(const Waiting& batch, bool is_closed) {
   const Submission& submission = batch.submission;
   const Batch& written = *submission.batch;
   if (!has_writes(written)) return;
@@ -61,12 +61,19 @@ void RecentWrites::chosen(const Waiting& batch, bool is_closed) {
   newest_.resize(kBuckets);
   writes_.reserve(kWrites);
   const std::uint64_t publisher = quick_hash(written.publisher);
+  // Every version waits for this, so the misses of the buckets overlap, in a pass of their own.
+  for (const CommandView command : written.commands)
+    __builtin_prefetch(&newest_[key_of(publisher, command) % kBuckets]);
+  Place next = next_;
   for_each_write(written, [&](const CommandView& command) {
-    if (writes_.size() < kWrites) writes_.emplace_back();
+    constexpr Place kAhead = 32;
+    if (next <= kWrites) writes_.emplace_back();
+    __builtin_prefetch(writes_.data() + (next + kAhead) % kWrites, 1);
     const std::uint64_t key = key_of(publisher, command);
-    at(next_) = {key, command.written, &noted, std::exchange(newest_[key % kBuckets], next_)};
-    ++next_;
+    at(next) = {key, command.written, &noted, std::exchange(newest_[key % kBuckets], next)};
+    ++next;
   });
+  next_ = next;
   noted.end = next_;
   if (next_ - oldest_ > kWrites) forget_before(next_ - kWrites);
 }
