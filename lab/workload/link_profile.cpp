@@ -84,6 +84,17 @@ Duration LinkProfile::delay_of(ChannelSet heard) const {
   return delay + skew;
 }
 
+DeclaredWeather LinkProfile::weather() const {
+  using namespace std::chrono_literals;
+  constexpr DeclaredWeather kWorst{0.3, 200ms};
+  DeclaredWeather weather{0.01, 30ms};
+  for (const LossClass& each : loss) {
+    weather.loss = std::clamp(each.loss_good, weather.loss, kWorst.loss);
+    weather.burst = std::clamp(each.mean_bad, weather.burst, kWorst.burst);
+  }
+  return weather;
+}
+
 LinkProfile read_link_profile(const std::filesystem::path& workload) {
   LinkProfile link;
   read_json(workload / "link.json", [&link](Json json) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <vector>
 
 #include "base/record/by_channel.h"
@@ -33,6 +34,26 @@ struct TerminalGroup {
   std::vector<std::string> channels;  ///< None if the workload has none.
 };
 
+/// What an operator would declare of a link.
+struct DeclaredWeather {
+  double loss = 0;  ///< Between bursts.
+  Duration burst{};
+
+  bool operator==(const DeclaredWeather&) const = default;
+};
+
+/// What a run sets on the servers in place of the link's own weather, and of the usual period of prices.
+struct AirOverrides {
+  std::optional<double> design_loss;
+  std::optional<double> design_burst_ms;
+  std::optional<double> price_period_s;
+
+  [[nodiscard]] DeclaredWeather over(DeclaredWeather own) const {
+    return {design_loss.value_or(own.loss),
+            design_burst_ms ? from_seconds(*design_burst_ms / 1000) : own.burst};
+  }
+};
+
 struct LinkProfile {
   std::uint64_t rate_bits_per_second = 0;
   std::size_t max_packet_bytes = 0;
@@ -58,6 +79,8 @@ struct LinkProfile {
   [[nodiscard]] ChannelSet heard_by(std::size_t terminal) const;
   /// That of the slowest among them.
   [[nodiscard]] Duration delay_of(ChannelSet heard) const;
+  /// The worst of its classes of loss, and no milder than a new feed's. Nobody declares fades or a storm.
+  [[nodiscard]] DeclaredWeather weather() const;
 };
 
 /// Throws InputError.

@@ -11,6 +11,8 @@ from terminal_daemon import Daemon
 
 EXTREMES = {
     "least": """design_loss = 0
+        design_burst_ms = 0
+        price_period_s = 1
         history_share = 0
         hot_records = 0
         hot_period_s = 1
@@ -22,6 +24,8 @@ EXTREMES = {
         terminal_cache_bytes = 256_000
         rate_bits_per_s = 64_000""",
     "most": """design_loss = 0.3
+        design_burst_ms = 500
+        price_period_s = 600
         history_share = 0.5
         hot_records = 1_000_000
         hot_period_s = 600

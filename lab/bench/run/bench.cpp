@@ -155,6 +155,7 @@ check::Result run_bench(BenchSettings settings) {
           .sites = sites,
           .separate_hosts = settings.fault_seed || settings.kill_broadcaster_at || sites.count() > 1,
           .history_share = settings.history_share,
+          .air = settings.air,
           .publishers = settings.publishers > 0
                             ? settings.publishers
                             : std::max(publisher::publishers_needed(*updates), sites.count()),

@@ -3,6 +3,7 @@
 
 #include "lab/bench/check/check.h"
 #include "lab/bench/recording/plan.h"
+#include "lab/workload/link_profile.h"
 
 namespace kestrel::lab::bench {
 
@@ -17,6 +18,7 @@ struct BenchSettings {
   bool encrypted = false;
   std::size_t terminals_per_core = 20;  ///< The most that are played at 40 Mbit/s.
   std::optional<double> history_share;  ///< Nothing leaves the servers their default.
+  workload::AirOverrides air;
   std::optional<std::uint64_t> fault_seed;
   std::vector<std::string> fault_kinds;
   std::optional<Duration> kill_broadcaster_at;

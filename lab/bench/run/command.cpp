@@ -1,6 +1,7 @@
 // kestrel-lab bench and check.
 #include "lab/command.h"
 
+#include "lab/air_options.h"
 #include "lab/bench/run/bench.h"
 #include "lab/bench/run/faults.h"
 #include "lab/bench/run/options.h"
@@ -31,6 +32,7 @@ void add_bench(CLI::App& app) {
       ->check(CLI::Range(1, 1000));
   command.add_option("--history-share", settings->history_share, "The share of the air for old versions")
       ->check(CLI::Range(0.0, 0.5));
+  add_air_options(command, settings->air);
   auto* faults =
       command.add_option("--faults", settings->fault_seed, "Add kills, pauses, cuts and disk rollbacks");
   faults->type_name("SEED");

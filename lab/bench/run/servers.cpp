@@ -142,11 +142,11 @@ std::vector<link::Uplink> Servers::open_uplinks() const {
 
 os::UdpSender Servers::open_downlink() { return multicast_to(kTerminalGroup); }
 
-void Servers::set_history_share(double share) {
+void Servers::set_air(std::string_view setting, double value) {
   for (std::size_t server = 0; server < size(); ++server) {
     const std::filesystem::path file = bundle(server) / "server.toml";
     toml::table settings = toml::parse_file(file.string());
-    settings["air"].ref<toml::table>().insert_or_assign("history_share", share);
+    settings["air"].ref<toml::table>().insert_or_assign(setting, value);
     std::ofstream(file) << settings << '\n';
   }
 }

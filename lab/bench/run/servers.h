@@ -33,7 +33,7 @@ class Servers {
   [[nodiscard]] static os::UdpSender open_downlink();
 
   /// For the servers that start from now on.
-  void set_history_share(double share);
+  void set_air(std::string_view setting, double value);
   void start(std::size_t server);
   /// With its etcd member, as a crash would.
   void kill(std::size_t server);

@@ -40,7 +40,11 @@ Stage::Stage(StageSettings settings, const workload::Updates& updates, const rec
                settings_.encrypted),
       link_(profile_, servers_.open_uplinks(), Servers::open_downlink(),
             downlink_tick(run.terminals().size()), run) {
-  if (settings_.history_share) servers_.set_history_share(*settings_.history_share);
+  const workload::DeclaredWeather declared = settings_.air.over(profile_.weather());
+  servers_.set_air("design_loss", declared.loss);
+  servers_.set_air("design_burst_ms", seconds(declared.burst) * 1000);
+  if (settings_.air.price_period_s) servers_.set_air("price_period_s", *settings_.air.price_period_s);
+  if (settings_.history_share) servers_.set_air("history_share", *settings_.history_share);
   const recording::Time began = recording::now();
   for (std::size_t server = 0; server < servers_.size(); ++server) servers_.start(server);
   if (!await_servers()) throw InputError("the servers did not start: " + servers_.process(0)->obituary());

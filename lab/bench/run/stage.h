@@ -16,6 +16,7 @@ struct StageSettings {
   Sites sites;
   bool separate_hosts = false;
   std::optional<double> history_share;
+  workload::AirOverrides air;
   std::size_t publishers = 1;
   std::vector<Duration> skews;  ///< Added to the link's delay, by channel.
   std::filesystem::path saved_feed;

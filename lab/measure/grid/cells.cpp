@@ -8,7 +8,9 @@
 #include <cmath>
 #include <functional>
 
+#include "base/os/scratch_folder.h"
 #include "lab/measure/grid/settings.h"
+#include "lab/workload/generate/link.h"
 
 namespace kestrel::lab::grid {
 namespace {
@@ -30,6 +32,7 @@ constexpr std::array kTraffics = {Traffic{"steady"}, Traffic{"heavy", 1.5}, Traf
 constexpr std::array kSkies = {Sky{"clear"},
                                Sky{"mostly-bursts", Weather::kMostlyBursts, 0.01, "steady"},
                                Sky{"bursts-20ms", Weather::kShortBursts, 0.01, "steady"},
+                               Sky{"fade-10s", Weather::kTenSecondFade, 0.01, "steady"},
                                Sky{"bursts-200ms", Weather::kLongBursts, 0.01, "steady"},
                                Sky{"loss-5", Weather::kClear, 0.05, "steady"},
                                Sky{"loss-7", Weather::kClear, 0.07, "steady"},
@@ -76,7 +79,16 @@ double Cell::floor_s() const {
   return std::max(market->coded_mb - market->cache_mb + kOverheadMb, 0.0) / (kLinkMbPerS - reports_mb_per_s);
 }
 
-std::vector<Cell> choose_cells(std::span<const std::string> patterns, bool crossed) {
+workload::LinkProfile link_of(const generate::Scenario& scenario) {
+  const os::ScratchFolder folder;
+  generate::TextFile file(folder.path() / "link.json");
+  generate::write_link(file, scenario);
+  file.finish();
+  return workload::read_link_profile(folder.path());
+}
+
+std::vector<Cell> choose_cells(std::span<const std::string> patterns, bool crossed,
+                               const workload::AirOverrides& air) {
   std::vector<Cell> cells;
   for (const Market& market : kMarkets) {
     for (const Traffic& traffic : kTraffics) {
@@ -89,6 +101,7 @@ std::vector<Cell> choose_cells(std::span<const std::string> patterns, bool cross
       }
     }
   }
+  for (Cell& cell : cells) cell.declared = air.over(link_of(cell.scenario(1)).weather());
   for (const std::string& pattern : patterns) {
     if (std::ranges::none_of(cells, std::bind_front(matches, pattern)))
       throw InputError(

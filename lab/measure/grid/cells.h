@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "lab/workload/generate/scenario.h"
+#include "lab/workload/link_profile.h"
 
 namespace kestrel::lab::grid {
 
@@ -39,6 +40,7 @@ struct Cell {
   const Market* market = nullptr;
   const Traffic* traffic = nullptr;
   const Sky* sky = nullptr;
+  workload::DeclaredWeather declared;
 
   [[nodiscard]] std::string name() const;
   /// Its tail is the cell's patience. Portfolios shrink with the scale, as all else does.
@@ -46,12 +48,15 @@ struct Cell {
   /// The least wait for a first read: (market - cache + overhead) / (link - reports), outside bursts.
   [[nodiscard]] double floor_s() const;
   [[nodiscard]] bool shares_sender_with(const Cell& other) const {
-    return market == other.market && traffic == other.traffic;
+    return market == other.market && traffic == other.traffic && declared == other.declared;
   }
 };
 
+workload::LinkProfile link_of(const generate::Scenario& scenario);
+
 /// A pattern is a name or its first parts, with the shell's wildcards. No pattern means all. With `crossed`,
 /// every weather meets every traffic. Throws InputError for a pattern that names no cell.
-std::vector<Cell> choose_cells(std::span<const std::string> patterns, bool crossed);
+std::vector<Cell> choose_cells(std::span<const std::string> patterns, bool crossed,
+                               const workload::AirOverrides& air = {});
 
 }  // namespace kestrel::lab::grid

@@ -7,6 +7,7 @@
 #include <semaphore>
 
 #include "base/os/thread_pool.h"
+#include "lab/air_options.h"
 #include "lab/measure/grid/row.h"
 #include "lab/measure/grid/table.h"
 #include "lab/workload/generate/text_file.h"
@@ -104,7 +105,7 @@ check::Result play(std::span<const Cell> cells, const Options& options) {
 }
 
 void run(const Options& options) {
-  const std::vector<Cell> cells = choose_cells(options.patterns, options.crossed);
+  const std::vector<Cell> cells = choose_cells(options.patterns, options.crossed, options.settings.air);
   if (options.list) {
     for (const Cell& cell : cells) fmt::print("{}\n", cell.name());
     return;
@@ -142,6 +143,7 @@ void add_commands(CLI::App& app) {
   add("--rows", options->rows, "How many senders to play at once. 0 means 2 divided by the scale.", 0, 100);
   command.add_option("--patience", settings.patience_s, "A read counts as endless after this many seconds")
       ->check(CLI::Range(1, 86'400));
+  add_air_options(command, settings.air);
   command.add_option("--seed", settings.seed, "Of the markets, the reads and the weather");
   command.callback([options] { run(*options); });
 }

@@ -22,7 +22,7 @@ Settings small(double slowdown) {
 
 TEST(Grid, CellsAreChosenByTheFirstPartsOfTheirNamesOrByWildcards) {
   EXPECT_EQ(cells_called({"wide/heavy"}).size(), 1);
-  EXPECT_EQ(cells_called({"wide/heavy"}, true).size(), 11);
+  EXPECT_EQ(cells_called({"wide/heavy"}, true).size(), 12);
   EXPECT_EQ(cells_called({"*/burst/fade-500ms"}).front().name(), "market/burst/fade-500ms");
   EXPECT_THROW(cells_called({"wide", "wid"}), InputError);
 }

@@ -1,9 +1,9 @@
 #include "lab/measure/grid/row.h"
 
 #include "base/os/scratch_folder.h"
+#include "lab/measure/grid/air_account.h"
 #include "lab/measure/grid/answer_check.h"
 #include "lab/measure/grid/figures.h"
-#include "lab/workload/generate/link.h"
 #include "lab/workload/generate/workload.h"
 
 namespace kestrel::lab::grid {
@@ -49,6 +49,9 @@ class Row {
     writer_.write_updates_until(kUpdatesAhead);
     broadcast::AirSettings air = updater::air_settings(workload_);
     air.hot_records = static_cast<std::size_t>(static_cast<double>(air.hot_records) * settings.scale);
+    air.design_loss = cells.front().declared.loss;
+    air.design_burst = cells.front().declared.burst;
+    if (settings.air.price_period_s) air.price_period = from_seconds(*settings.air.price_period_s);
     air_.emplace(workload_, air);
     for (const Cell& cell : cells) add_terminals(cell);
   }
@@ -63,6 +66,7 @@ class Row {
           if (!terminal.done()) playing.push_back(&terminal);
         }
       }
+      if (until == kFirstRead || playing.empty()) account_.mark(air_.value());
       if (playing.empty()) return air_.reset();
       std::vector<Packet> next;
       for_each(2 + playing.size(), [&](std::size_t task) {
@@ -89,6 +93,9 @@ class Row {
                          {"market_mb", cell.market->coded_mb},
                          {"cache_mb", cell.market->cache_mb},
                          {"floor_s", cell.floor_s()},
+                         {"design_loss", cell.declared.loss},
+                         {"design_burst_ms", cell.declared.burst / 1ms},
+                         {"air", account_.figures(settings_.scale)},
                          {"violations", verdicts[index].violations},
                          {"answers_checked", verdicts[index].answers_checked}});
       results.back().update(
@@ -98,13 +105,6 @@ class Row {
   }
 
  private:
-  [[nodiscard]] workload::LinkProfile link_of(const generate::Scenario& scenario) const {
-    generate::TextFile file(folder_.path() / "link.json");
-    generate::write_link(file, scenario);
-    file.finish();
-    return workload::read_link_profile(folder_.path());
-  }
-
   void add_terminals(const Cell& cell) {
     const generate::Scenario scenario = scenario_of(cell, settings_);
     // A smaller market is less work, so the processor is slowed in proportion, as the link is.
@@ -124,8 +124,10 @@ class Row {
   void send(Duration until, std::vector<Packet>& sent) {
     for (SimulatedAir& air = air_.value(); air.elapsed() < until;) {
       const bool held_up = air.elapsed() % kStallPeriod < kStallPeriod * settings_.stalls;
-      for (Bytes& datagram : air.step(held_up))
+      for (Bytes& datagram : air.step(held_up)) {
+        account_.add(datagram);
         sent.push_back({air.elapsed(), std::make_shared<const Bytes>(std::move(datagram))});
+      }
       committed_at_.resize(air.store().version() + 1, air.elapsed());
     }
   }
@@ -138,6 +140,7 @@ class Row {
   workload::Layout layout_;
   Scripts scripts_;
   std::optional<SimulatedAir> air_;  ///< Let go before the model is built, which takes as much memory.
+  AirAccount account_;
   std::vector<Duration> committed_at_;
   std::deque<std::deque<PlayedTerminal>> terminals_;  ///< By cell.
 };

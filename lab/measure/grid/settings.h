@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "base/record/basics.h"
+#include "lab/workload/link_profile.h"
 
 namespace kestrel::lab::grid {
 
@@ -23,6 +23,7 @@ struct Settings {
   /// to a machine and not to a design. Turn it on for a market that only just fits: with 0.06, 0.2.0 waits 15
   /// s on wide/heavy, as real processes do, and without it 0.08 s. See journal/grid.md.
   double stalls = 0;
+  workload::AirOverrides air;
   std::optional<int> patience_s;  ///< In place of each cell's own.
   bool valuations = false;        ///< Reads of prices ask for what a valuation does.
   bool spare_core = true;         ///< Each terminal has a second core for its background work.

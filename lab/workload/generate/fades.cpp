@@ -120,6 +120,13 @@ std::vector<Fade> fades_of(const Scenario& scenario) {
       return fades_in_surges(250, reading_ms);
     case Weather::kHalfSecondFade:
       return fades_in_surges(500, reading_ms);
+    case Weather::kTenSecondFade:
+      return repeated_fades({.lengths_ms = std::vector<std::int64_t>(8, 10'000),
+                             .regions = 8,
+                             .first_ms = 75'000,
+                             .stagger_ms = 1700,
+                             .clear_ms = 150'000},
+                            reading_ms);
     default:
       return {};
   }

@@ -84,7 +84,8 @@ const std::map<std::string, Weather>& weathers() {
                                                            {"bursts-20ms", Weather::kShortBursts},
                                                            {"bursts-200ms", Weather::kLongBursts},
                                                            {"fade-250ms", Weather::kQuarterSecondFade},
-                                                           {"fade-500ms", Weather::kHalfSecondFade}};
+                                                           {"fade-500ms", Weather::kHalfSecondFade},
+                                                           {"fade-10s", Weather::kTenSecondFade}};
   return kWeathers;
 }
 

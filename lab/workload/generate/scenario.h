@@ -29,7 +29,8 @@ enum class Weather : std::uint8_t {
   kShortBursts,
   kLongBursts,
   kQuarterSecondFade,
-  kHalfSecondFade
+  kHalfSecondFade,
+  kTenSecondFade
 };
 
 /// A spell of a higher update rate. The first begins once terminals have tuned in.

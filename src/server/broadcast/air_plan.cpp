@@ -31,15 +31,17 @@ constexpr double kMostRepeatShareBeyondCache = 0.03;
 /// through.
 constexpr double kMostPartialRepeatShare = 0.01;
 
-/// A second of waiting for keys and prices from power-on counts as this many seconds of waiting for the rest.
-/// It is below 1 because the flat disk's period also sets the wait of every first read beyond the cache.
-constexpr double kQuickDiskWeight = 0.8;
-/// The same for keys and links, in a feed that has no prices.
+/// In a feed that has no prices, a second of waiting for keys and links from power-on counts as this many
+/// seconds of waiting for the rest.
 constexpr double kWeightOfKeysAlone = 0.18;
-/// No first read waits for either disk if the market fits with this share of the cache to spare. Prices are
-/// then worth more, since a valuation is the main job.
+/// No first read waits for either disk if the market fits with this share of the cache to spare. Keys and
+/// prices then have this weight, since a valuation is the main job.
 constexpr double kAmpleHeadroom = 0.125;
 constexpr double kQuickDiskWeightWithHeadroom = 3;
+
+/// Whatever their declared period, keys and prices take at least the first of these shares of the disks' air,
+/// which whole records hardly feel, and at most the second.
+constexpr std::pair kDeclaredPriceShare{0.03, 0.5};
 
 /// The page that has waited longest has yet to air. The margin for that is half of the error that terminals
 /// allow for.
@@ -89,21 +91,43 @@ HistoryPlan plan_history(double cap, bool fits, const AirLoad& load, double& nee
   return plan;
 }
 
-/// The square-root rule: a weighted sum of periods is least when each disk's period goes with the root of its
-/// size over its weight. Keys and prices never turn slower than the rest.
-void turn_disks(double air, const ByDisk<double>& bytes, double quick_weight, AirPlan& plan) {
-  const double quick = std::max(bytes[kQuickDisk], 1.0);
-  const double rest = std::max(bytes[kFlatDisk] + bytes[kRowDisk], 1.0);
-  const double ratio = std::min(std::sqrt(quick / (quick_weight * rest)), 1.0);
-  const double shortest = seconds(kShortestPeriod);
-  const double quick_period = std::max((quick + rest * ratio) / air, shortest);
-  const double rest_period = std::max(rest / (air - quick / quick_period), quick_period);
-  const ByDisk<double> periods{quick_period, rest_period, rest_period};
-  for (std::size_t disk = 0; disk < kDiskCount; ++disk) {
-    plan.periods[disk] = from_seconds(periods[disk]);
-    plan.disk_air[disk] = std::max(bytes[disk], 1.0) / periods[disk];
+/// Shares the disks' air between the quick disk and the rest. Periods are in seconds.
+class DiskSharing {
+ public:
+  DiskSharing(double air, const ByDisk<double>& bytes)
+      : air_(air),
+        bytes_(bytes),
+        quick_(std::max(bytes[kQuickDisk], 1.0)),
+        rest_(std::max(bytes[kFlatDisk] + bytes[kRowDisk], 1.0)) {}
+
+  /// The square-root rule: a weighted sum of periods is least when each disk's period goes with the root of
+  /// its size over its weight.
+  [[nodiscard]] double weighted(double quick_weight) const {
+    return (quick_ + std::sqrt(quick_ * rest_ / quick_weight)) / air_;
   }
-}
+  [[nodiscard]] double declared(Duration period) const {
+    const auto [least, most] = kDeclaredPriceShare;
+    return std::min(std::clamp(seconds(period), quick_ / (air_ * most), quick_ / (air_ * least)),
+                    (quick_ + rest_) / air_);
+  }
+
+  /// Keys and prices never turn slower than the rest.
+  void turn(double quick_period, AirPlan& plan) const {
+    quick_period = std::max(std::min(quick_period, (quick_ + rest_) / air_), seconds(kShortestPeriod));
+    const double rest_period = std::max(rest_ / (air_ - quick_ / quick_period), quick_period);
+    for (std::size_t disk = 0; disk < kDiskCount; ++disk) {
+      const double period = disk == kQuickDisk ? quick_period : rest_period;
+      plan.periods[disk] = from_seconds(period);
+      plan.disk_air[disk] = std::max(bytes_[disk], 1.0) / period;
+    }
+  }
+
+ private:
+  double air_;
+  ByDisk<double> bytes_;
+  double quick_;
+  double rest_;
+};
 
 /// A terminal keeps the pages of one disk that aired last, with the reports since the oldest of them.
 struct KeptPages {
@@ -167,15 +191,19 @@ AirPlan plan_air(const AirSettings& settings, const AirLoad& load) {
                                        market_fits(settings, load), load, old_values)};
   plan.upkeep = load.models_and_windows + old_values;
   const double others = load.models_and_windows + load.hot + old_values;
-  const auto turn = [&](double quick_weight) {
-    turn_disks(std::max(load.free - others, load.free / 8), load.disk_bytes, quick_weight, plan);
+  const DiskSharing sharing(std::max(load.free - others, load.free / 8), load.disk_bytes);
+  const auto turn = [&](double quick_period) {
+    sharing.turn(quick_period, plan);
     plan.outlook = outlook_for(settings, load, plan);
   };
-  turn(load.links_come_first ? kWeightOfKeysAlone : kQuickDiskWeight);
+  const double needed =
+      load.links_come_first ? sharing.weighted(kWeightOfKeysAlone) : sharing.declared(settings.price_period);
+  turn(needed);
   const double spare =
       plan.outlook.headroom / (kAmpleHeadroom * static_cast<double>(settings.terminal_cache_bytes));
   if (spare > 0)
-    turn(kQuickDiskWeight * std::pow(kQuickDiskWeightWithHeadroom / kQuickDiskWeight, std::min(spare, 1.0)));
+    turn(std::lerp(needed, std::min(needed, sharing.weighted(kQuickDiskWeightWithHeadroom)),
+                   std::min(spare, 1.0)));
   return plan;
 }
 

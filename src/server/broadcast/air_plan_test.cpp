@@ -46,11 +46,24 @@ TEST(AirPlan, TurnsPricesFasterOnlyWhereNoFirstReadPaysForIt) {
   }
 }
 
+TEST(AirPlan, TurnsPricesInTheirDeclaredPeriodAndGivesWholeRecordsTheRest) {
+  const auto plan_for = [](Duration period, double prices = 6e6) {
+    return plan_air({.price_period = period}, market_of(prices, 180e6));
+  };
+  for (const Duration period : {5s, 15s, 30s})
+    EXPECT_NEAR(seconds(plan_for(period).periods[kQuickDisk]), seconds(period), 0.01);
+  EXPECT_LT(plan_for(30s).outlook.record_wait, plan_for(15s).outlook.record_wait - 2s);
+  EXPECT_LT(plan_for(15s, 1e5).periods[kQuickDisk], 2s) << "so few cost whole records next to nothing";
+  const AirPlan greedy = plan_for(1s);
+  EXPECT_NEAR(greedy.disk_air[kQuickDisk], greedy.disk_air[kFlatDisk], 1);
+}
+
 TEST(AirPlan, FavoursWholeRecordsWhereThereAreNoPrices) {
   AirLoad load = market_of(7e6, 66e6);
-  const Duration with_prices = plan_air({}, load).outlook.record_wait;
+  const AirSettings settings{.price_period = 9500ms};
+  const Duration with_prices = plan_air(settings, load).outlook.record_wait;
   load.links_come_first = true;
-  EXPECT_LT(plan_air({}, load).outlook.record_wait, with_prices * 9 / 10);
+  EXPECT_LT(plan_air(settings, load).outlook.record_wait, with_prices * 9 / 10);
 }
 
 TEST(AirPlan, DoesNotDependOnACacheThatTheMarketOutgrows) {

@@ -18,6 +18,9 @@ struct TerminalKind {
   std::size_t cache_bytes = 0;
 };
 
+/// What a new feed declares, unless it is told otherwise.
+inline constexpr Duration kUsualBurst = std::chrono::milliseconds(30);
+
 struct AirSettings {
   /// Makes packets smaller on a slow link. No second may pass the rate, so the pacer gives up two packets of
   /// each.
@@ -33,6 +36,11 @@ struct AirSettings {
   double encapsulation_overhead = 0;  ///< What the link adds to each byte. It comes out of the rate.
   std::size_t terminal_cache_bytes = 64'000'000;  ///< What terminals have. Repair is sized for it.
   double design_loss = 0.01;                      ///< The usual packet loss, which parity is sized for.
+  /// The mean length of the bursts of loss that come besides, up to one every five seconds. A feed that has
+  /// never declared them is sized for long ones.
+  Duration design_burst = std::chrono::milliseconds(200);
+  /// How often keys and prices are to air. They air more often where that costs other reads little.
+  Duration price_period = std::chrono::seconds(15);
   /// The most of the air that old versions take. Unless it is set, that depends on the market and its
   /// updates.
   std::optional<double> history_share;

@@ -14,10 +14,23 @@ namespace {
 constexpr std::pair kWindowSeconds{16.0, 8.0};
 /// Likewise: the code bears this much more loss than is usual.
 constexpr std::pair kLossMargin{0.168, 0.135};
-/// Just beyond the cache no memory is spare for a backlog. With fewer sums than this, a terminal that starts
-/// in 10% loss never catches up.
+/// The flat disk of a market beyond the cache gets only what the declared link needs. That is this share of
+/// sums, and this much for each part of steady loss, which the first begins to cover.
+constexpr double kLeastSumsShare = 0.05;
+constexpr double kSumsForLoss = 0.9;
+/// Bursts come at random and differ in length. So the sums of a window add up to at least the first number of
+/// mean bursts, and its time to no more than they need for the second.
+constexpr double kLeastBurstsInWindow = 13.5;
+constexpr double kMostBurstsInWindow = 32;
+constexpr double kShortestWindowSeconds = 4;
+/// The sums thin out between one cache and so many, so that they do not flap at the edge.
+constexpr double kCachesForDeclaredSums = 1.1;
+/// Just beyond the cache no memory is spare for a backlog, so a terminal must catch up so many times faster.
 constexpr double kMostCachesNear = 1.5;
-constexpr double kNearLossMargin = 0.23;
+constexpr double kNearMarginFactor = 1.37;
+/// Keys and prices bear any weather in which the reports get through, whatever is declared. With a
+/// quarter, some terminals that started in 20% loss needed a second turn.
+constexpr double kLeastPriceSums = 0.33;
 /// Rows take so long to turn that their reads cannot spare the air, and terminals must add up all their sums.
 constexpr double kRowsLossMargin = 0.078;
 /// In a gust of updates, a terminal with room for the market recodes each busy page a few seconds after it
@@ -34,25 +47,55 @@ constexpr double kMostSumsShare = 0.5;
 /// places.
 constexpr double kShareForLentRows = 0.008;
 
+double window_seconds_for(const AirSettings& settings, double share, double longest) {
+  return std::max(std::min(kMostBurstsInWindow * seconds(settings.design_burst) / share, longest),
+                  kShortestWindowSeconds);
+}
+
+// In both of these, `strong` is the plan that goes by the market's size alone.
+
+/// Its window has no more sums than that plan's, since they take a terminal's memory.
+StreamPlan plan_quick_stream(const AirSettings& settings, const StreamPlan& strong) {
+  const double share = std::max(declared_sums_share(settings), kLeastPriceSums);
+  const double longest = seconds(strong.window) * std::min(strong.loss / share, 1.0);
+  return {.window = from_seconds(window_seconds_for(settings, share, longest)), .loss = share};
+}
+
+StreamPlan plan_flat_stream(const AirSettings& settings, const StreamPlan& strong, double caches) {
+  if (caches <= 1) return strong;
+  const double share = std::lerp(settings.design_loss, declared_sums_share(settings),
+                                 caches < kMostCachesNear ? kNearMarginFactor : 1);
+  const double window = window_seconds_for(settings, share, kWindowSeconds.first);
+  const double beyond = std::min((caches - 1) / (kCachesForDeclaredSums - 1), 1.0);
+  return {.window = from_seconds(std::lerp(seconds(strong.window), window, beyond)),
+          .loss = std::lerp(strong.loss, share, beyond)};
+}
+
 }  // namespace
 
+double declared_sums_share(const AirSettings& settings) {
+  return std::max(
+      kLeastSumsShare + kSumsForLoss * settings.design_loss,
+      settings.design_loss + kLeastBurstsInWindow * seconds(settings.design_burst) / kWindowSeconds.first);
+}
+
 BulkPlan plan_streams(const AirSettings& settings, std::span<const wire::DiskPlan> disks,
-                      double room_for_pages, bool gusts) {
+                      double room_for_pages, bool gusts, GroupSet quick_groups) {
   // A terminal has the runs that are on their way besides the window.
   const std::size_t copied = copied_window_bytes(settings.terminal_cache_bytes) * 2 / 3;
   double market = 1;
   for (const wire::DiskPlan& disk : disks) market += static_cast<double>(disk.bytes);
   const double fit = std::pow(std::min(room_for_pages / market, 1.0), 2);
   const double loss = settings.design_loss + std::lerp(kLossMargin.first, kLossMargin.second, fit);
-  wire::ByBulkStream<StreamPlan> plans;
+  BulkPlan plan{.terminal_cache_bytes = settings.terminal_cache_bytes, .quick_groups = quick_groups};
+  wire::ByBulkStream<StreamPlan>& plans = plan.streams;
   const double caches = market / static_cast<double>(settings.terminal_cache_bytes);
   plans.fill({from_seconds(std::lerp(kWindowSeconds.first, kWindowSeconds.second, fit)), copied, 1, loss});
   std::size_t loose = copied;
   wire::ByBulkStream<double> bytes{};
   for (const wire::DiskPlan& disk : disks) {
     if (disk.kind == wire::DiskPlan::Kind::kPages)
-      bytes[wire::stream_of(static_cast<GroupIndex>(std::countr_zero(disk.groups)))] +=
-          static_cast<double>(disk.bytes);
+      bytes[plan.stream_of(disk.groups)] += static_cast<double>(disk.bytes);
     // A terminal caches no rows, so it has room for many sums of them.
     if (disk.kind != wire::DiskPlan::Kind::kRows) continue;
     loose = most_running_bytes(settings.terminal_cache_bytes) * 2 / 3;
@@ -63,16 +106,18 @@ BulkPlan plan_streams(const AirSettings& settings, std::span<const wire::DiskPla
       sum_spacing(plans[wire::kLooseStream].loss, loose / settings.max_packet_bytes * 8 + 1);
   plans[wire::kLooseStream].window_bytes = std::min(loose * spacing, wire::kMostStreamWindowBytes);
   plans[wire::kLooseStream].terminal_share = 1.0 / spacing;
+  plans[wire::kFlatStream] = plan_flat_stream(settings, plans[wire::kFlatStream], caches);
+  plans[wire::kQuickStream] = plan_quick_stream(settings, plans[wire::kQuickStream]);
   for (const wire::BulkStream stream : {wire::kQuickStream, wire::kFlatStream}) {
     const double kept = std::min(bytes[stream], room_for_pages);
     room_for_pages -= kept;
-    if (caches > 1 && caches < kMostCachesNear) plans[stream].loss = settings.design_loss + kNearLossMargin;
     if (gusts && caches < 1) plans[stream].window = kWindowInGust;
-    plans[stream].window_bytes =
-        std::clamp(static_cast<std::size_t>(kept * kShareOfKeptPages), copied, wire::kMostStreamWindowBytes);
+    const double part = stream == wire::kQuickStream ? std::min(loss / plans[stream].loss, 1.0) : 1;
+    plans[stream].window_bytes = std::clamp(static_cast<std::size_t>(kept * kShareOfKeptPages * part), copied,
+                                            wire::kMostStreamWindowBytes);
     if (plans[stream].window_bytes > copied) plans[stream].terminal_share = kShareForLentRows;
   }
-  return {plans, settings.terminal_cache_bytes};
+  return plan;
 }
 
 std::uint8_t sum_spacing(double loss, std::size_t rows_in_class) {

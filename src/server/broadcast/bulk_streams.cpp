@@ -71,13 +71,13 @@ bool BulkStreams::take_from_streams(BlockMaker& maker, Instant now) {
 
 void BulkStreams::add(Bytes frame, const BlockMaker& maker) {
   if (streams_.empty()) streams_.assign(wire::kBulkStreamCount, StreamSource(maker.row_bytes()));
-  const wire::BulkStream stream = wire::stream_for(frame);
+  const std::optional<wire::PageFrame> page = wire::as_page(frame);
+  const wire::BulkStream stream = page ? plan_.stream_of(only(page->group)) : wire::stream_for(frame);
   const auto bytes = static_cast<double>(frame.size());
   for (double& recent : recent_bytes_) recent *= 1 - bytes / kStreamMemoryBytes;
   recent_bytes_[stream] += bytes;
   if (streams_[stream].add(frame)) row_begun_[stream] = run_.made();
-  if (const std::optional<wire::PageFrame> page = wire::as_page(frame);
-      page && page->end_slot == kSlotsPerPage)
+  if (page && page->end_slot == kSlotsPerPage)
     pages_in_streams_[stream].emplace_back(streams_[stream].last_row(), Page(page->group, page->page));
   if (frame.size() > wire::kLargeFrameBytes) streams_[stream].pad();
 }

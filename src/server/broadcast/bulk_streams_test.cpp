@@ -26,9 +26,10 @@ class Bulk : public testing::Test {
   void TearDown() override { EXPECT_EQ(receiver.counters().rows_refused, 0); }
 
   void send(Duration span, const Link& link) {
-    streams.plan(
-        rate, plan_streams(settings, disks, 0.7 * static_cast<double>(settings.terminal_cache_bytes), gusts),
-        maker);
+    streams.plan(rate,
+                 plan_streams(settings, disks, 0.7 * static_cast<double>(settings.terminal_cache_bytes),
+                              gusts, quick_groups),
+                 maker);
     for (const Instant end = now + span; now < end; now += from_seconds(1 / rate)) {
       const std::optional<Bytes> packet = streams.take_packet(
           maker, [this](Bytes& frame) { return next_frame(frame); }, now);
@@ -60,6 +61,7 @@ class Bulk : public testing::Test {
   std::mt19937 random{7};  // NOLINT(cert-msc32-c,cert-msc51-cpp): repeatable on purpose
   double rate = 1500;
   bool gusts = false;
+  GroupSet quick_groups = groups_of(kFirstSection);
   AirSettings settings;
   std::vector<wire::DiskPlan> disks{{.groups = only(kKeyGroup), .bytes = 10'000'000},
                                     {.groups = only(2), .bytes = 90'000'000}};
@@ -177,6 +179,43 @@ TEST_F(Bulk, CatchesUpWithHeavyLossThatWasThereFromPowerOn) {
   send(10s, 0.05);
   send(2s);
   EXPECT_EQ(missing(first), 0);
+}
+
+TEST_F(Bulk, ANewFeedsThinSumsBearFiveTimesItsLossAndItsLongestBursts) {
+  rate = 3000;
+  settings.design_burst = kUsualBurst;
+  send(17s);
+  for (const Duration burst : {30ms, 300ms}) {
+    send(burst, 1);
+    send(14s, 0.01);
+  }
+  send(20s, 0.05);
+  send(8s);
+  EXPECT_EQ(missing(), 0);
+}
+
+TEST_F(Bulk, PricesComeThroughLossFarPastWhatIsDeclaredSoonAfterPowerOn) {
+  rate = 3000;
+  settings.design_burst = kUsualBurst;
+  send(10s, 1);
+  send(4s, 0.2);
+  const std::size_t first = arrivals.size();
+  send(10s, 0.2);
+  const std::size_t end = arrivals.size();
+  send(2s, 0.2);
+  std::array<int, 3> lost{};
+  for (std::size_t number = first; number < end; ++number) lost[number % 3] += arrivals[number] == 0 ? 1 : 0;
+  EXPECT_EQ(lost[0], 0) << "of the keys";
+  EXPECT_GT(lost[1], 100) << "of the flat disk";
+}
+
+TEST_F(Bulk, SoDoesALaterGroupOfTheQuickDisk) {
+  settings.design_burst = kUsualBurst;
+  quick_groups |= only(2);
+  send(2s);
+  send(10s, 0.15);
+  send(3s);
+  EXPECT_EQ(missing(), 0);
 }
 
 TEST_F(Bulk, MendsBurstsFromThePagesInTheCache) {
@@ -363,7 +402,7 @@ TEST_F(Bulk, AnEarlierManifestThatEndsAfterTheFirstGivesNoWrongFrame) {
     });
   }
   for (const std::size_t place : {2, 0, 2}) hear(manifests[place]);
-  send(20s, 0.02);
+  send(22s, 0.02);
   EXPECT_GT(receiver.counters().rows_recovered, 450);
 }
 

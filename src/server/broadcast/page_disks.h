@@ -30,6 +30,7 @@ class PageDisks {
   ByDisk<double> take_stock(Duration elapsed, const AirSettings& settings);
   /// As of the last such call.
   [[nodiscard]] const std::vector<double>& group_bytes() const { return group_bytes_; }
+  [[nodiscard]] GroupSet quick_groups() const { return quick_groups_; }
   void follow(const AirPlan& plan);
 
   void start(const Bookmark& bookmark, Instant now);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/record/limits.h"
+#include "server/broadcast/bulk_plan.h"
 
 namespace kestrel::broadcast {
 namespace {
@@ -30,9 +31,15 @@ constexpr double kLeastBlocksMended = 3;
 /// reports leave will pay for.
 constexpr double kStormSpeed = 0.5;
 constexpr double kShareForStormSpeed = 0.05;
-/// Prices wait for nothing but repair, so their section keeps this speed, within this share of the link.
-constexpr double kLeastFirstSpeed = 0.8;
-constexpr double kShareForLeastFirstSpeed = 0.025;
+/// On a link that is declared to be milder, it has this many times the share of the pages' sums. So reports
+/// still get through a grade of weather in which pages take several turns.
+constexpr double kSpeedForSumsShare = 3;
+/// Likewise, each section's short sums for each row, where first reads wait for the air.
+constexpr BySection<double> kShortSumsForSumsShare{3, 1.5};
+/// Prices wait for nothing but repair, so their section keeps this speed. It has the first of these shares of
+/// the link for that on a busy one, and up to the second as reports leave more.
+constexpr double kLeastFirstSpeed = 1.8;
+constexpr std::pair kShareForLeastFirstSpeed{0.025, 0.07};
 /// Where reports would fill the air, repair keeps this speed, and publishers are refused the sooner.
 constexpr double kReservedSpeed = 0.2;
 /// The reserve begins once the reports leave less than this many times its full size.
@@ -175,7 +182,9 @@ BySection<RepairPlan> plan_repair(const AirSettings& settings, const RepairLoad&
   BySection<double> air{};
   BySection<double> least{};
   const double left = load.link - total(load.reports);
-  const double storm_speed = std::min(kStormSpeed, left * kShareForStormSpeed / (total(load.reports) + 1));
+  const double sums_share = declared_sums_share(settings);
+  const double storm_speed = std::min(
+      {kStormSpeed, kSpeedForSumsShare * sums_share, left * kShareForStormSpeed / (total(load.reports) + 1)});
   for (const Section section : kSections) {
     const double reports = load.reports[section];
     air[section] = std::max(reports * speeds[section], load.link * kQuietShare);
@@ -185,8 +194,11 @@ BySection<RepairPlan> plan_repair(const AirSettings& settings, const RepairLoad&
   }
   air[kOtherSection] = std::max(air[kOtherSection] / (1 + seconds(lasting_wait(load)) / kSlowingWaitSeconds),
                                 least[kOtherSection]);
-  const double for_prices = std::min({air[kFirstSection], load.reports[kFirstSection] * kLeastFirstSpeed,
-                                      load.link * kShareForLeastFirstSpeed});
+  const double price_share =
+      std::max(kShareForLeastFirstSpeed.first,
+               kShareForLeastFirstSpeed.second * std::pow(std::max(left / load.link, 0.0), 2));
+  const double for_prices =
+      std::min({air[kFirstSection], load.reports[kFirstSection] * kLeastFirstSpeed, load.link * price_share});
   least[kFirstSection] = std::max(least[kFirstSection], for_prices);
   const double most =
       std::min(load.link * settings.repair_share,
@@ -216,6 +228,8 @@ BySection<RepairPlan> plan_repair(const AirSettings& settings, const RepairLoad&
     plans[section] = {settings.repair_window,
                       static_cast<std::size_t>(std::min(memory[section], kMostWindowBytes)), air[section],
                       load.interval};
+    if (seconds(lasting_wait(load)) > kSlowingWaitSeconds)
+      plans[section].most_short_sums = kShortSumsForSumsShare[section] * sums_share;
   }
   return plans;
 }

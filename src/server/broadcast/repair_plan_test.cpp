@@ -92,6 +92,42 @@ TEST(RepairPlan, KeepsUpWithAStormAsFarAsTheAirThatReportsLeaveWillPay) {
   EXPECT_NEAR(speed_at(2e6), 0.2, 0.02);
 }
 
+TEST(RepairPlan, MendsPricesAfterAFadeInLittleOverHalfItsLength) {
+  for (const double prices : {3e4, 7e4, 1.5e5}) {
+    const BySection<double> reports{prices, 5e5};
+    const auto plans = plan_repair({.design_burst = kUsualBurst}, {kLink, reports, 45s, 25ms, reports});
+    EXPECT_LT(10 * prices / plans[kFirstSection].bytes_per_second, 5.7) << prices;
+  }
+}
+
+TEST(RepairPlan, ProtectsWholeRecordsForAGradeWorseThanTheDeclaredLink) {
+  const BySection<double> reports{7e4, 3e5};
+  const auto plan_for = [&](double loss, Duration wait) {
+    return plan_repair({.design_loss = loss, .design_burst = kUsualBurst},
+                       {kLink, reports, wait, 25ms, reports})[kOtherSection];
+  };
+  for (const auto& [declared, worse] : {std::pair(0.01, 0.1), {0.1, 0.2}}) {
+    const RepairPlan plan = plan_for(declared, 45s);
+    const double sums = plan.most_short_sums + plan.bytes_per_second / reports[kOtherSection];
+    EXPECT_GT(sums / (1 + sums), 1.5 * worse);
+    EXPECT_LT(sums / (1 + sums), 2.5 * worse);
+  }
+  EXPECT_EQ(plan_for(0.01, 0s).most_short_sums, INFINITY) << "no first read waits for that air";
+}
+
+TEST(RepairSource, KeepsItsShortSumsToThePlanButLeavesNoBlockWithoutOne) {
+  RepairSource source(1000, {});
+  const auto in_100_blocks = [&](double for_each_row, std::size_t rows) {
+    std::size_t sums = 0;
+    for (int block = 0; block < 100; ++block)
+      sums += source.short_sums({.most_short_sums = for_each_row}, rows, 3);
+    return sums;
+  };
+  EXPECT_EQ(in_100_blocks(0.125, 12), 150);
+  EXPECT_EQ(in_100_blocks(0.125, 2), 100);
+  EXPECT_EQ(in_100_blocks(INFINITY, 12), 300);
+}
+
 TEST(RepairPlan, TakesMoreOnlyFromAirThatThePagesLeaveIdleOrWherePinsAreShortLived) {
   const AirSettings settings;
   const auto air_beside = [&](double market_bytes) {

@@ -81,6 +81,14 @@ wire::RepairWindow RepairSource::window() const {
   return {window_.first_row, std::max(window_.end, window_.first_row * buffer_.row_bytes()), window_.classes};
 }
 
+std::size_t RepairSource::short_sums(const RepairPlan& plan, std::size_t rows, std::size_t usual) {
+  if (rows == 0 || usual == 0) return usual;
+  const double due = std::clamp(short_credit_ + plan.most_short_sums * static_cast<double>(rows), 1.0,
+                                static_cast<double>(usual));
+  short_credit_ = due - std::floor(due);
+  return static_cast<std::size_t>(due);
+}
+
 std::uint64_t RepairSource::short_from(wire::StreamOffset from) const {
   if (starts_.empty()) return 0;
   const std::size_t row_bytes = buffer_.row_bytes();

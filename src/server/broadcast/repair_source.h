@@ -1,6 +1,7 @@
 // Makes the repair packets over one section's recent reports.
 #pragma once
 
+#include <cmath>
 #include <deque>
 
 #include "format/repair/window_code.h"
@@ -12,6 +13,8 @@ struct RepairPlan {
   std::size_t window_bytes = 0;  ///< Terminals have to hold the window, so it is bounded by this too.
   double bytes_per_second = 0;
   Duration interval{};  ///< Between blocks.
+  /// For each row. With fewer than usual, a lost row more often waits for the next block's sums.
+  double most_short_sums = INFINITY;
 };
 
 class RepairSource {
@@ -25,6 +28,8 @@ class RepairSource {
   std::size_t advance(const RepairPlan& plan, Instant now, wire::StreamOffset kept_from = UINT64_MAX,
                       std::size_t most = SIZE_MAX);
   [[nodiscard]] wire::RepairWindow window() const;
+  /// How many of the usual short sums are to follow a block's rows. One always does.
+  std::size_t short_sums(const RepairPlan& plan, std::size_t rows, std::size_t usual);
   /// The first row of the short sums, which take the last few blocks, back to this offset at least.
   [[nodiscard]] std::uint64_t short_from(wire::StreamOffset from) const;
   [[nodiscard]] Bytes sum(const repair::RowSum& rows) const { return repair::sum_rows(buffer_, rows); }
@@ -39,7 +44,8 @@ class RepairSource {
   wire::RepairWindow window_;
   double most_bytes_ = 0;  ///< Of the window.
   std::size_t made_ = 0;
-  double credit_ = 0;  ///< In packets.
+  double short_credit_ = 0;  ///< The part of a short sum that earlier blocks have left.
+  double credit_ = 0;        ///< In packets.
   Instant credited_;
 };
 

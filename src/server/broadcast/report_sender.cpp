@@ -194,8 +194,9 @@ void ReportSender::write_repair(Instant now, const ReportPace& pace, Draft& draf
     const std::size_t rows = draft.row_counts[section];
     // The last rows of all get one more sum, as if others had followed them.
     const bool follows_rows = std::exchange(last_row_counts_[section], rows) > 0;
-    short_sums[section] =
+    const std::size_t usual =
         maker_.short_sums(rows == 0 && follows_rows ? 1 : rows, next_.section == section && next_.at > 0);
+    short_sums[section] = source.short_sums(pace.repair[section], rows, usual);
     long_sums[section] =
         source.advance(pace.repair[section], now, rows > 0 ? block_starts_[section] : UINT64_MAX, most_long);
     frame.windows[section] = source.window();

@@ -63,6 +63,7 @@ class Schedule {
   [[nodiscard]] double market_bytes() const {
     return std::reduce(disks_.group_bytes().begin(), disks_.group_bytes().end());
   }
+  [[nodiscard]] GroupSet quick_groups() const { return disks_.quick_groups(); }
   [[nodiscard]] std::uint64_t bytes_sent(Use use) const { return uses_[use].bytes; }
 
  private:

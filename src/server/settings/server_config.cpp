@@ -108,11 +108,14 @@ broadcast::AirSettings read_air_settings(const config::SettingsTable& table) {
                              "air, so lower it or raise rate_bits_per_s",
                              most, air.rate_bits_per_second, air.design_loss));
   }
+  air.design_burst =
+      from_seconds(table.real("design_burst_ms", 0, 500, seconds(air.design_burst) * 1000) / 1000);
   if (table.has("history_share")) air.history_share = table.real("history_share", 0, 0.5, 0);
   air.hot_records = table.integer("hot_records", 0, 1'000'000, air.hot_records);
   const auto span = [&](std::string_view name, double least, double most, Duration usual) {
     return from_seconds(table.real(name, least, most, seconds(usual)));
   };
+  air.price_period = span("price_period_s", 1, 600, air.price_period);
   air.hot_period = span("hot_period_s", 1, 600, air.hot_period);
   air.hot_share = table.real("hot_share", 0.001, 0.25, air.hot_share);
   air.repair_window = span("repair_window_s", 1, seconds(kLongestRepairWindow), air.repair_window);
@@ -134,9 +137,10 @@ Uplink read_uplink(const config::SettingsTable& table) {
 AirConfig read_air(const config::SettingsTable& table) {
   table.allow_only({"group", "interface", "sources", "ttl", "dscp", "encapsulation_overhead", "destinations",
                     "terminals_on_group", "uplink", "monitor", "link_delay_ms", "rate_bits_per_s",
-                    "max_packet_bytes", "terminal_cache_bytes", "design_loss", "history_share", "hot_records",
-                    "hot_period_s", "hot_share", "repair_window_s", "repair_share", "first_repair_speed",
-                    "other_repair_speed", "channel_step", "caps", "terminals", "unwatched", "optional",
+                    "max_packet_bytes", "terminal_cache_bytes", "design_loss", "design_burst_ms",
+                    "price_period_s", "history_share", "hot_records", "hot_period_s", "hot_share",
+                    "repair_window_s", "repair_share", "first_repair_speed", "other_repair_speed",
+                    "channel_step", "caps", "terminals", "unwatched", "optional",
                     // The settings files of 0.2.0 may have these two, which have no effect.
                     "first_read_weight", "warm_up_s"});
   AirConfig air;

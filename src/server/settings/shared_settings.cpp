@@ -34,6 +34,8 @@ SharedSettings shared_settings_of(const ServerConfig& started, const AirConfig& 
           {"air.encapsulation_overhead", to_string(air.encapsulation_overhead)},
           {"air.terminal_cache_bytes", to_string(air.terminal_cache_bytes)},
           {"air.design_loss", to_string(air.design_loss)},
+          {"air.design_burst_ms", to_string(air.design_burst / std::chrono::duration<double, std::milli>(1))},
+          {"air.price_period_s", to_string(seconds(air.price_period))},
           {"air.history_share", air.history_share ? to_string(*air.history_share) : "none"},
           {"air.hot_records", to_string(air.hot_records)},
           {"air.hot_period_s", to_string(seconds(air.hot_period))},

@@ -59,6 +59,7 @@ TEST_F(ExpectedWait, AllowsForLossAndNamesIt) {
   std::ranges::sort(shares);
   EXPECT_THAT(shares[shares.size() / 2], testing::AllOf(testing::Gt(0.5), testing::Lt(2)));
   EXPECT_THAT(first.reason, testing::HasSubstr("packet loss"));
+  EXPECT_THAT(first.reason, testing::HasSubstr("a higher design_loss"));
 }
 
 TEST_F(ExpectedWait, EndsAboutWhenItSaysWithAQuarterOfThePacketsLost) {

@@ -259,8 +259,10 @@ TEST_F(LatePages, ServeAScanAtTheirFirstAiringAfterAGap) {
     rig.black_out(kLongestRepairWindow);
     rig.run_until([&] { return rig.status().all_groups_live; });
     ASSERT_GT(rig.status().gaps_abandoned, abandoned);
+    // That further airing is as late as the first, so the fields' time runs from the gap too.
+    const Instant for_records = rig.now + 4s + 2 * rig.status().cycle;
     EXPECT_TRUE(rig.await(scan, 4s + rig.status().cycle)) << gap << ": " << rig.pending.reason;
-    EXPECT_TRUE(rig.await(records, rig.status().cycle)) << gap << ": " << rig.pending.reason;
+    EXPECT_TRUE(rig.await(records, for_records - rig.now)) << gap << ": " << rig.pending.reason;
   }
 }
 

@@ -33,8 +33,11 @@ max_packet_bytes = {packet}
 link_delay_ms = {delay}
 # The schedule counts on every terminal keeping this much.
 terminal_cache_bytes = {cache}
-# The packet loss that parity is sized for.
+# The link's usual packet loss, and the mean length of its bursts of loss. Parity is sized for these.
 design_loss = {loss}
+design_burst_ms = {burst}
+# How often keys and prices air. A longer period gives the air to whole records.
+price_period_s = {prices}
 # The most of the air for old values. Without this it is 0.2 if the market fits the cache, and otherwise 0.1.
 # history_share = 0.2
 # The most records on the hot disk.
@@ -203,8 +206,9 @@ std::string air_text(const FeedOptions& options, bool on_loopback) {
   return fmt::format(kAirSection, fmt::arg("route", route), fmt::arg("rate", air.rate_bits_per_second),
                      fmt::arg("packet", air.max_packet_bytes), fmt::arg("delay", options.link_delay_ms),
                      fmt::arg("cache", air.terminal_cache_bytes), fmt::arg("loss", air.design_loss),
-                     fmt::arg("hot", air.hot_records), fmt::arg("caps", caps_text(air)),
-                     fmt::arg("kinds", kinds_text(air)));
+                     fmt::arg("burst", air.design_burst / std::chrono::milliseconds(1)),
+                     fmt::arg("prices", seconds(air.price_period)), fmt::arg("hot", air.hot_records),
+                     fmt::arg("caps", caps_text(air)), fmt::arg("kinds", kinds_text(air)));
 }
 
 std::string first_publishers_text(std::vector<std::string> names, bool on_loopback) {

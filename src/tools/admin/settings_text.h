@@ -14,7 +14,7 @@ struct FeedOptions {
   std::string group = "239.255.77.1:7700";
   std::optional<std::string> interface;   ///< By default loopback, unless the servers are off it.
   std::vector<std::string> destinations;  ///< With any, the air goes to these and not to the group.
-  broadcast::AirSettings air;
+  broadcast::AirSettings air{.design_burst = broadcast::kUsualBurst};
   double link_delay_ms = 0;
   std::vector<std::string> publishers;  ///< Each gets a random credential.
 };

@@ -41,6 +41,17 @@ std::vector<CLI::Option*> declare_air(CLI::App& app, broadcast::AirSettings& air
   return {add("--rate", air.rate_bits_per_second, "The link's rate, in bits a second"),
           add("--max-packet-bytes", air.max_packet_bytes, "The link's MTU"),
           add("--cache-bytes", air.terminal_cache_bytes, "The size of a terminal's cache"),
+          add("--design-loss", air.design_loss, "The share of packets that the link usually loses"),
+          app.add_option_function<std::uint32_t>(
+                 "--design-burst-ms",
+                 [&air](std::uint32_t ms) { air.design_burst = std::chrono::milliseconds(ms); },
+                 "The mean length of the link's bursts of loss")
+              ->default_str(std::to_string(air.design_burst / std::chrono::milliseconds(1))),
+          app.add_option_function<double>(
+                 "--price-period", [&air](double span) { air.price_period = from_seconds(span); },
+                 "The seconds in which keys and prices air")
+              ->check(CLI::Range(1, 600))
+              ->default_str(std::to_string(air.price_period / std::chrono::seconds(1))),
           declare_amounts(
               app, "--cap", "CHANNEL=RATE", "The most bits a second for one channel. May be repeated",
               [&air](const std::string& channel, std::uint64_t rate) { air.channel_caps[channel] = rate; }),

@@ -27,7 +27,7 @@ struct Plan {
         ->check(CLI::ExistingFile);
     traffic.declare(app)->required();
     CLI::Option* file = app.add_option("--config", settings_file,
-                                       "A settings file as for `create`, in place of the next five")
+                                       "A settings file as for `create`, in place of the next eight")
                             ->check(CLI::ExistingFile);
     for (CLI::Option* option : declare_air(app, options.air)) option->excludes(file);
     app.add_flag("--json", json, "Print the figures as JSON");

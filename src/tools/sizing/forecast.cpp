@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "format/report_codec/section_codec.h"
+#include "server/broadcast/loss_limit.h"
 #include "server/store/planner.h"
 #include "tools/importer/row_lots.h"
 
@@ -24,6 +25,11 @@ constexpr Duration kGrowingBacklog = 500ms;
 /// A recommended cache has this share of the market's size to spare.
 constexpr double kSpareShare = 0.05;
 constexpr double kCacheStepBytes = 1e6;
+/// The air that reports take under other settings has been metered by then.
+constexpr Duration kMetering = 4s;
+constexpr std::array kWeathers{WeatherForecast{0.01, broadcast::kUsualBurst},
+                               WeatherForecast{0.1, broadcast::kUsualBurst}, WeatherForecast{0.01, 200ms},
+                               WeatherForecast{0.2, broadcast::kUsualBurst}};
 
 Duration planned_cycle(const broadcast::AirStatus& air) {
   Duration turn{};
@@ -167,6 +173,22 @@ std::optional<ValuationExcess> first_excess(const broadcast::Multiplex& multiple
   return std::nullopt;
 }
 
+/// Leaves out those whose parity the link has no room for.
+std::vector<WeatherForecast> weather_forecasts(Rehearsal& rehearsal, broadcast::AirSettings settings) {
+  std::vector<WeatherForecast> forecasts;
+  for (WeatherForecast weather : kWeathers) {
+    settings.design_loss = weather.design_loss;
+    settings.design_burst = weather.design_burst;
+    if (broadcast::bearable_loss(settings) < settings.design_loss) continue;
+    rehearsal.multiplex().change_settings(settings);
+    rehearsal.run(kMetering);
+    if (rehearsal.overloaded()) break;
+    weather.outlook = rehearsal.multiplex().status(rehearsal.multiplex().channels()).outlook;
+    forecasts.push_back(weather);
+  }
+  return forecasts;
+}
+
 }  // namespace
 
 Forecast forecast(store::ChannelStores store, broadcast::AirSettings settings, const Traffic& traffic,
@@ -199,7 +221,9 @@ Forecast forecast(store::ChannelStores store, broadcast::AirSettings settings, c
   if (detail == Detail::kTwoLines && !all.terminals.empty()) return all;
   all.outlook = outlook_of(rehearsal, settings, {.cache_bytes = settings.terminal_cache_bytes});
   settings.terminal_kinds.clear();
-  if (detail == Detail::kFull) all.cache_to_fit = cache_to_fit(rehearsal, settings);
+  if (detail != Detail::kFull) return all;
+  all.cache_to_fit = cache_to_fit(rehearsal, settings);
+  if (all.outlook.headroom < 0) all.weathers = weather_forecasts(rehearsal, settings);
   return all;
 }
 

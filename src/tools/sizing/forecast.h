@@ -23,6 +23,13 @@ struct TerminalForecast {
   broadcast::Outlook outlook;
 };
 
+/// What a terminal could expect if this link were declared, and had that weather.
+struct WeatherForecast {
+  double design_loss = 0;
+  Duration design_burst{};
+  broadcast::Outlook outlook;
+};
+
 /// But for `terminals`, it is of a terminal that hears every channel.
 struct Forecast {
   std::size_t records = 0;
@@ -41,6 +48,7 @@ struct Forecast {
   std::vector<TerminalForecast> terminals;  ///< For each kind that the settings declare.
   /// For the first kind that cannot keep all that a valuation reads.
   std::optional<ValuationExcess> valuation_excess;
+  std::vector<WeatherForecast> weathers;  ///< None if the market fits, since no first read waits then.
 };
 
 /// What the forecast is to be worded as. The advice of a full one takes many more seconds of rehearsal.

@@ -80,6 +80,17 @@ TEST(Forecast, IsWithinAQuarterOfTheWaitsBeyondTheCache) {
   expect_near(expected.outlook.record_start, wait_for_records(rig));
 }
 
+TEST(Forecast, GivesTheWaitOnEachLinkThatCouldBeDeclared) {
+  const Forecast expected = forecast_for(4'000'000, renamings(kUpdatesPerSecond));
+  ASSERT_EQ(expected.weathers.size(), 4);
+  const auto wait_on = [&](std::size_t link) { return seconds(expected.weathers[link].outlook.record_wait); };
+  for (const std::size_t worse : {1, 2, 3}) EXPECT_GT(wait_on(worse), wait_on(0) * 1.05);
+  EXPECT_GT(wait_on(3), wait_on(1) * 1.05);
+  EXPECT_NEAR(wait_on(2), seconds(expected.outlook.record_wait), wait_on(2) / 10)
+      << "it is the forecast's own";
+  EXPECT_TRUE(forecast_for(16'000'000, renamings(kUpdatesPerSecond)).weathers.empty());
+}
+
 TEST(Forecast, IsWithinAQuarterOfEveryStartThroughoutACycle) {
   constexpr int kStarts = 8;
   const Forecast expected = forecast_for(4'000'000, renamings(kUpdatesPerSecond));

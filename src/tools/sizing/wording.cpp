@@ -9,6 +9,8 @@
 namespace kestrel::sizing {
 namespace {
 
+using namespace std::chrono_literals;
+
 std::string megabytes(auto bytes) {
   const double count = static_cast<double>(bytes) / 1e6;
   return fmt::format("{:.{}f} MB", count, std::abs(count) < 1 ? 2 : 1);
@@ -92,6 +94,17 @@ std::string terminals_table(const Forecast& forecast) {
   return text;
 }
 
+std::string weathers_table(const Forecast& forecast) {
+  constexpr std::string_view kRow = "{:>11}{:>17}{:>15}{:>15}\n";
+  if (forecast.weathers.empty()) return "";
+  std::string text =
+      "\nWhole records, by the link that is declared. On a worse link than that, they take several turns.\n" +
+      fmt::format(kRow, "design_loss", "design_burst_ms", "A first read", "From power-on");
+  for (const auto& [loss, burst, outlook] : forecast.weathers)
+    text += fmt::format(kRow, loss, burst / 1ms, span(outlook.record_wait), span(outlook.record_start));
+  return text;
+}
+
 }  // namespace
 
 std::string in_two_lines(const Forecast& forecast) {
@@ -132,7 +145,7 @@ std::string in_full(const Forecast& forecast) {
         "Made-up updates move only the first group's numbers. If yours change more, give a sample with "
         "--updates.\n";
   }
-  return text + channels_table(forecast) + terminals_table(forecast);
+  return text + weathers_table(forecast) + channels_table(forecast) + terminals_table(forecast);
 }
 
 std::string as_json(const Forecast& forecast) {
@@ -151,6 +164,13 @@ std::string as_json(const Forecast& forecast) {
                  {"cycle_s", seconds(forecast.cycle)},
                  {"first_read_wait_s", waits(outlook.price_wait, outlook.record_wait)},
                  {"power_on_wait_s", waits(outlook.price_start, outlook.record_start)}});
+    for (const WeatherForecast& weather : forecast.weathers) {
+      json["declared_links"].push_back(
+          {{"design_loss", weather.design_loss},
+           {"design_burst_ms", weather.design_burst / 1ms},
+           {"first_read_wait_s", waits(weather.outlook.price_wait, weather.outlook.record_wait)},
+           {"power_on_wait_s", waits(weather.outlook.price_start, weather.outlook.record_start)}});
+    }
     for (const TerminalForecast& kind : forecast.terminals) {
       json["terminals"].push_back(
           {{"channels", kind.channels},
