@@ -63,7 +63,7 @@ SavedPortfolio load_portfolio(const std::filesystem::path& folder, ValuationOpti
   const std::filesystem::path file = saved_file(folder, options.portfolio);
   if (!exists(file)) throw none_saved(options.portfolio);
   const Bytes bytes = os::read_file(file);
-  Reader in(bytes);
+  record::Reader in(bytes);
   if (in.varint() != kSavedFormat) throw FormatError("it is of another release");
   SavedPortfolio portfolio{std::string(in.text()), std::move(options)};
   const auto unless_given = [](auto& given, auto saved) {
