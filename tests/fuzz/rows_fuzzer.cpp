@@ -1,6 +1,7 @@
-// The bulk streams: true packets that are damaged on their way to a cache that changes its pages, or any
+// The bulk streams: true packets that are damaged on their way to a cache that drops some pages, or any
 // manifest with any rows that it vouches for.
 #include "format/repair/air_receiver.h"
+#include "format/repair/test_cache.h"
 #include "server/broadcast/bulk_streams.h"
 #include "tests/fuzz/fuzz_target.h"
 #include "tests/fuzz/sample_feed.h"
@@ -9,7 +10,7 @@ namespace kestrel::fuzz {
 namespace {
 
 constexpr PageNumber kPages = 120;
-/// So small that the receiver lends its pages.
+/// So small that the receiver counts on the cache for its rows.
 constexpr std::size_t kCacheBytes = 100'000;
 constexpr std::uint16_t kShortRowBytes = 64;
 
@@ -43,30 +44,28 @@ const TrueAir& true_air() {
   return kAir;
 }
 
-/// It keeps each page that the receiver gives, for the receiver to recall.
+/// It keeps each page that the receiver gives, where its rows lie.
 struct Cache {
   void hear(ByteView datagram, Instant now) {
     receiver.receive(datagram, now, [this](const wire::Block& block) {
       const std::optional<wire::PageFrame> page = wire::as_page(block.payload);
-      if (page) pages[page->page].assign(block.payload.begin(), block.payload.end());
+      if (page) pages.keep(page->page, page->coded);
       if (block.from_rows && expects_truth)
         insist(page && std::ranges::equal(block.payload, true_air().frames.at(page->page)),
                "rows give bytes that were not signed");
     });
     receiver.expire(now);
+    receiver.check_invariants();
+    insist(pages.is_intact(), "a row has overwritten a page");
     insist(!expects_truth || receiver.counters().rows_refused == 0, "a row was solved wrongly");
   }
 
   bool expects_truth = true;
-  std::map<PageNumber, Bytes> pages;
-  repair::AirReceiver receiver{
-      Rig::kFeed, sample_air().settings.root_key, 0, {kCacheBytes, [this](GroupIndex, RecordId id) {
-                                                        return wire::as_page(pages[page_of(id)]);
-                                                      }}};
+  repair::TestCache pages{kCacheBytes};
+  repair::AirReceiver receiver{Rig::kFeed, sample_air().settings.root_key, 0, {kCacheBytes, pages.chunks()}};
 };
 
-/// Each step names a packet, a byte of it, the bits to flip there, and a cached page in which to flip them
-/// too.
+/// Each step names a packet, a byte of it, the bits to flip there, and a page that the cache drops.
 void try_damage(Reader steps) {
   Cache cache;
   const std::vector<Bytes>& datagrams = true_air().datagrams;
@@ -78,8 +77,7 @@ void try_damage(Reader steps) {
     const wire::Checksum checksum = wire::checksum_of(ByteView(datagram).subspan(sizeof(wire::Checksum)));
     std::memcpy(datagram.data(), &checksum, sizeof checksum);
     cache.hear(datagram, now);
-    if (Bytes& page = cache.pages[steps.fixed<std::uint8_t>()]; !page.empty())
-      page[place % page.size()] ^= bits;
+    cache.pages.drop(steps.fixed<std::uint8_t>());
   }
 }
 

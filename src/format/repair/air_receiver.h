@@ -42,6 +42,7 @@ class AirReceiver {
   [[nodiscard]] std::uint32_t key_serial() const { return checker_.key_serial(); }
   [[nodiscard]] std::size_t memory_bytes() const;
   [[nodiscard]] wire::ReceiverCounters counters() const;
+  void check_invariants() const { bulk_.check_invariants(); }
 
  private:
   /// A packet that waits for flush(). Its body lies in `held_bodies_`.

@@ -7,21 +7,24 @@
 namespace kestrel::repair {
 namespace {
 
-using State = BulkRows::State;
+using State = RowLog::State;
 
 /// A row that has left the window is still solved if the later ones in its equations are. That has this many
 /// more rows to happen in, and half of the window.
 constexpr std::uint64_t kLeastGraceRows = 256;
 /// A row counts as lost once about this many of its class have followed it, until it is solved for after all.
 constexpr std::uint32_t kRowsForRepair = 200;
-/// Having a long sum's rows again costs many times what a running sum does. So this few losses in each class
-/// are left to the short sums, for as long as those reach them.
+/// A long sum has several times the rows of a short one, and they are colder. So this few losses in each
+/// class are left to the short sums, for as long as those reach them.
 constexpr std::size_t kFewLosses = 4;
 /// A few rows that the cache has let go are solved for again. A sum with more would cost more than it gave.
 constexpr std::size_t kMostGoneRows = 4;
-/// Copies for a slow stream's extra sums only make mending quicker, so they get this part of the room for
-/// copies.
-constexpr std::size_t kExtraCopiesDivisor = 4;
+constexpr std::size_t kUsualTerms = 320;
+/// The rows of a slow stream's extra sums only make mending quicker, so they get this part of a window's
+/// room.
+constexpr std::size_t kExtraRowsDivisor = 4;
+/// A sum may be overtaken by so many rows.
+constexpr std::uint64_t kOvertakingRows = 32;
 /// Fewer long sums than this would seldom mend anything.
 constexpr std::size_t kLeastLongSums = 16;
 
@@ -48,8 +51,7 @@ void BulkDecoder::count_losses(const wire::BulkWindow& window, std::uint64_t end
   if (skipped > std::size_t{window.sums} * window.classes()) passed_ += skipped;
 }
 
-void BulkDecoder::follow(const wire::BulkWindow& window, std::uint64_t end, const Room& room,
-                         const RecallPage& recall) {
+void BulkDecoder::follow(const wire::BulkWindow& window, std::uint64_t end, const DecoderRoom& room) {
   if (end < rows_.end()) return;
   count_losses(window, end);
   const bool reshaped = window.reach != window_.reach || window.spacing != window_.spacing;
@@ -62,12 +64,9 @@ void BulkDecoder::follow(const wire::BulkWindow& window, std::uint64_t end, cons
   const std::uint64_t start = before(passed, window.rows);
   const std::uint64_t first = before(start, window.rows / 2 + kLeastGraceRows);
   const std::uint64_t from = std::max(rows_.end(), start);
-  copies_window_ = window_bytes() <= room.copies;
-  const std::uint64_t for_extra_sums =
-      std::min<std::uint64_t>(Sum::kExtraReach, room.copies / kExtraCopiesDivisor / rows_.row_bytes());
-  rows_.keep_copies_of(copies_window_ ? UINT64_MAX : of_pages_ ? 0 : for_extra_sums);
-  // With room to spare, copies serve late sums for as long as a cache could.
-  rows_.advance(first, before(end, first) * rows_.row_bytes() < room.copies ? first : start, end);
+  const bool is_cached = choose_pins(passed, end, room);
+  // With room to spare, pins serve late sums for as long as a cache could.
+  rows_.advance(first, before(end, first) * rows_.row_bytes() < room.window ? first : start, end);
   first_missing_ = std::max(first_missing_, start);
   give_up_before(first);
   judge_losses(passed);
@@ -81,8 +80,30 @@ void BulkDecoder::follow(const wire::BulkWindow& window, std::uint64_t end, cons
   });
   for (std::uint64_t row = window.next_row | (kRowsForEachProbe - 1); of_pages_ && row < end;
        row += kRowsForEachProbe)
-    probe(before(passed, scramble(row, 0) % (window.rows + 1)), recall);
-  if (window.reach * rows_.row_bytes() > room.copies) start_running(from, room);
+    probe(before(passed, scramble(row, 0) % (window.rows + 1)));
+  if (window.reach * rows_.row_bytes() <= room.window || unrun_end_ == end + short_rows()) return;
+  start_running(from, !is_cached && room.running_long >= kLeastLongSums * running_.bytes_for_each(), room);
+}
+
+bool BulkDecoder::choose_pins(std::uint64_t passed, std::uint64_t end, const DecoderRoom& room) {
+  const bool is_cached =
+      of_pages_ && gone_share_ <= kMostGoneShare && window_.reach * rows_.row_bytes() <= room.in_cache;
+  if (is_cached && rows_.is_in_cache() && short_rows() * rows_.row_bytes() <= room.short_reach)
+    unrun_end_ = end + short_rows();
+  pins_window_ = window_bytes() <= room.window;
+  pins_short_rows_ = passed < unrun_end_;
+  const std::uint64_t for_extra_sums =
+      std::min<std::uint64_t>(Sum::kExtraReach, room.window / kExtraRowsDivisor / rows_.row_bytes());
+  rows_.pin_newest(pins_window_       ? UINT64_MAX
+                   : pins_short_rows_ ? short_rows() + kOvertakingRows
+                   : of_pages_        ? 0
+                                      : for_extra_sums);
+  return is_cached;
+}
+
+std::size_t BulkDecoder::usual_pinned_bytes() const {
+  if (pins_window_) return window_bytes() * 3 / 2;
+  return pins_short_rows_ ? (short_rows() + kOvertakingRows) * rows_.row_bytes() : 0;
 }
 
 bool BulkDecoder::is_overwhelmed() const {
@@ -90,9 +111,9 @@ bool BulkDecoder::is_overwhelmed() const {
 }
 
 void BulkDecoder::judge_losses(std::uint64_t passed) {
-  // It remembers a window and a half. One that it has room to copy is little work, however much is missing.
+  // It remembers a window and a half. One that it has room to pin is little work, however much is missing.
   const std::size_t mendable = std::size_t{window_.sums} * window_.classes() * 3 / 2;
-  if (!copies_window_ && rows_.missing() > mendable && rows_.missing(given_up_, passed) > mendable)
+  if (!pins_window_ && rows_.missing() > mendable && rows_.missing(given_up_, passed) > mendable)
     give_up_before(passed);
   const auto aired = static_cast<double>(before(passed, std::exchange(passed_, std::max(passed_, passed))));
   const double kept = std::exp(-aired / (window_.reach * 1.5 + kLeastGraceRows));
@@ -107,16 +128,13 @@ void BulkDecoder::give_up_before(std::uint64_t row) {
   std::erase_if(systems_, [](const auto& system) { return system.second.equations() == 0; });
 }
 
-void BulkDecoder::probe(std::uint64_t row, const RecallPage& recall) {
+void BulkDecoder::probe(std::uint64_t row) {
   if (row < given_up_ || rows_.state(row) == State::kMissing) return;
-  const bool is_gone = rows_.state(row) != State::kThere || rows_.read(row, recall).empty();
+  const bool is_gone = rows_.state(row) == State::kGone;
   gone_share_ += ((is_gone ? 1 : 0) - gone_share_) / kProbesRemembered;
 }
 
-void BulkDecoder::start_running(std::uint64_t from, const Room& room) {
-  const bool runs_long =
-      room.running_long >= kLeastLongSums * running_.bytes_for_each() &&
-      (!of_pages_ || gone_share_ > kMostGoneShare || window_.reach * rows_.row_bytes() > room.recalled);
+void BulkDecoder::start_running(std::uint64_t from, bool runs_long, const DecoderRoom& room) {
   // If they do not all fit, those that do are spread evenly.
   const std::size_t all_long = window_.reach / window_.spacing * running_.bytes_for_each() *
                                (Sum::kSumsForEachShort - 1) / Sum::kSumsForEachShort;
@@ -124,8 +142,7 @@ void BulkDecoder::start_running(std::uint64_t from, const Room& room) {
     return running_.memory_bytes() < room.running &&
            (sum.is_short() || (runs_long && scramble(sum.end(), 0) % (all_long + 1) < room.running_long));
   };
-  const std::uint32_t reach =
-      runs_long ? window_.reach : std::min(window_.reach, Sum::short_reach(window_) << window_.class_bits);
+  const std::uint32_t reach = runs_long ? window_.reach : short_rows();
   for (std::uint64_t end = (from / window_.spacing + 1) * window_.spacing; end < rows_.end() + reach;
        end += window_.spacing) {
     const Sum sum(window_, end, 1);
@@ -134,9 +151,8 @@ void BulkDecoder::start_running(std::uint64_t from, const Room& room) {
 }
 
 void BulkDecoder::keep(std::uint64_t row, ByteView bytes, const FrameSink& sink) {
-  const bool is_new = rows_.state(row) == State::kMissing;
   const ByteView whole = rows_.add(row, bytes);
-  if (is_new) running_.add(row, whole);
+  running_.add(row, whole);
   // It may have been late, or be in systems from before and after a change of classes.
   const auto involves = [&](const auto& system) { return system.second.involves(row); };
   const Bytes copy = std::ranges::any_of(systems_, involves) ? Bytes(whole.begin(), whole.end()) : Bytes();
@@ -157,21 +173,22 @@ void BulkDecoder::take_row(std::uint64_t row, ByteView bytes, const FrameSink& s
 void BulkDecoder::solve(LinearSystem& system, std::span<const LinearSystem::Term> terms, Bytes sum,
                         const FrameSink& sink) {
   for (auto& [unknown, bytes] : system.add(terms, std::move(sum))) {
-    if (rows_.state(unknown.row) == State::kThere) continue;
+    if (rows_.state(unknown.row) != State::kMissing) continue;
     if (const wire::Checksum solved = read_check(bytes); write_check(unknown.row, bytes) != solved) {
       // One end has a fault. The row stays missing, and later sums may still give it.
       ++rows_refused_;
       continue;
     }
-    if (rows_.state(unknown.row) == State::kMissing) ++rows_recovered_;
+    ++rows_recovered_;
     keep(unknown.row, ByteView(bytes).first(rows_.row_bytes()), sink);
   }
 }
 
-bool BulkDecoder::can_wait() const {
-  if (short_of_time_ && of_pages_ && !copies_window_) return true;
+bool BulkDecoder::can_wait(const Sum& sum) const {
+  if (sum.is_short() && pins_short_rows_) return false;
+  if (short_of_time_ && of_pages_ && !pins_window_) return true;
   // In a slow stream the work is little and the wait would be long.
-  return !copies_window_ && window_.class_bits > 0 && running_.memory_bytes() > 0 &&
+  return !pins_window_ && window_.class_bits > 0 && (pins_short_rows_ || running_.memory_bytes() > 0) &&
          before(arrived_, first_missing_) < Sum::short_reach(window_) << window_.class_bits &&
          rows_.missing(first_missing_, arrived_ + 1) <= kFewLosses << window_.class_bits;
 }
@@ -187,7 +204,7 @@ bool BulkDecoder::wants(const Sum& sum) {
 }
 
 bool BulkDecoder::passes_over(const Sum& sum) {
-  if (wants(sum) && (running_.has(sum) || !can_wait())) return false;
+  if (wants(sum) && (running_.has(sum) || !can_wait(sum))) return false;
   running_.take(sum);
   return true;
 }
@@ -200,18 +217,20 @@ void BulkDecoder::take_sum(const Sum& sum, ByteView bytes, wire::Checksum checks
   Writer(rest).raw(bytes);
   Writer(rest).fixed(checks);
   if (running) wire::add_multiple(1, *running, rest);
-  std::vector<LinearSystem::Term> terms;
+  std::vector<LinearSystem::Term> known;
+  known.reserve(running ? 0 : kUsualTerms);
+  std::vector<LinearSystem::Term> unknown;
   std::size_t gone = 0;
   sum.each_term(0, [&](std::uint64_t row, std::uint8_t factor) {
-    if (rows_.state(row) == State::kMissing) return terms.push_back({{row}, factor});
-    if (running || gone > kMostGoneRows) return;
-    const ByteView known = rows_.state(row) == State::kThere ? rows_.read(row, sink.recall) : ByteView();
-    if (!known.empty()) return wire::add_multiple(factor, known, rest);
-    terms.push_back({{row}, factor});
-    ++gone;
+    if (gone > kMostGoneRows) return;
+    const State state = rows_.state(row);
+    if (running && state != State::kMissing) return;
+    (state == State::kThere ? known : unknown).push_back({{row}, factor});
+    gone += state == State::kGone ? 1 : 0;
   });
-  if (gone <= kMostGoneRows)
-    solve(systems_[{sum.class_bits(), sum.row_class()}], terms, std::move(rest), sink);
+  if (gone > kMostGoneRows) return;
+  rows_.add_up(known, rest);
+  solve(systems_[{sum.class_bits(), sum.row_class()}], unknown, std::move(rest), sink);
 }
 
 void BulkDecoder::add_to(wire::ReceiverCounters& counters) const {
@@ -227,7 +246,7 @@ std::size_t BulkDecoder::equation_bytes() const {
   return bytes;
 }
 
-std::size_t BulkDecoder::solving_bytes() const { return rows_.copy_bytes() + equation_bytes(); }
+std::size_t BulkDecoder::solving_bytes() const { return rows_.pinned_bytes() + equation_bytes(); }
 
 std::size_t BulkDecoder::memory_bytes() const {
   return rows_.memory_bytes() + equation_bytes() + running_.memory_bytes();

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "format/wire/frames.h"
 #include "format/wire/galois.h"
 
 namespace kestrel::repair {
@@ -36,23 +37,13 @@ TEST(Sum, IsAsTheFormatSays) {
   EXPECT_EQ(write_check(9, row), 3114587386);
 }
 
-TEST(BulkRows, CountsNoneMissingInARangeThatEndsBeforeItStarts) {
-  BulkRows rows(64, 0);
-  rows.advance(0, 0, 1000);
-  EXPECT_EQ(rows.missing(900, 100), 0);
-  rows.advance(400, 400, 1200);
-  rows.add(500, Bytes(2));
-  EXPECT_EQ(rows.missing(0, 2000), 799);
-  EXPECT_EQ(rows.missing(), 799);
-}
-
 TEST(BulkDecoder, GivesUpEquationsThatPileUpInAFullCacheThoughTheirRowsAreTheNewest) {
   constexpr wire::BulkWindow kWindow{.reach = 32, .spacing = 8, .sums = 8};
-  const RecallPage no_cache;
+
   BulkDecoder decoder(9000, 0, false);
-  decoder.follow(kWindow, 8, {.copies = SIZE_MAX}, no_cache);
+  decoder.follow(kWindow, 8, {.window = SIZE_MAX});
   for (std::uint8_t number = 1; number < 8; ++number)
-    decoder.take_sum(Sum(kWindow, 8, number), Bytes(9000), 0, {[](ByteView) {}, no_cache});
+    decoder.take_sum(Sum(kWindow, 8, number), Bytes(9000), 0, [](ByteView) {});
   ASSERT_GT(decoder.solving_bytes(), 60'000);
   decoder.forget_the_past();
   EXPECT_EQ(decoder.solving_bytes(), 0);
@@ -67,7 +58,7 @@ class SolvedRow : public testing::Test {
   static constexpr wire::BulkWindow kWindow{.reach = 32, .spacing = kRows, .sums = 8};
 
   SolvedRow() {
-    decoder_.follow(kWindow, kRows, {.copies = SIZE_MAX}, no_cache_);
+    decoder_.follow(kWindow, kRows, {.window = SIZE_MAX});
     for (std::uint64_t row = 0; row < kRows; ++row) {
       if (row != kLost) decoder_.take_row(row, ByteView(row_with_check(row)).first(kRowBytes), sink_);
     }
@@ -108,8 +99,7 @@ class SolvedRow : public testing::Test {
     return bytes;
   }
 
-  RecallPage no_cache_;
-  FrameSink sink_{[this](ByteView frame) { frames.emplace_back(frame.begin(), frame.end()); }, no_cache_};
+  FrameSink sink_{[this](ByteView frame) { frames.emplace_back(frame.begin(), frame.end()); }};
   BulkDecoder decoder_{kRowBytes, 0, false};
 };
 

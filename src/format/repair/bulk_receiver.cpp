@@ -3,6 +3,7 @@
 #include <bitset>
 
 #include "base/record/limits.h"
+#include "format/repair/bulk_decoder.h"
 
 namespace kestrel::repair {
 namespace {
@@ -19,12 +20,14 @@ constexpr std::size_t kLargeVoucherDivisor = 80;
 constexpr std::size_t kSolvingDivisor = 6;
 constexpr std::size_t kLeastSolvingDivisor = 64;
 constexpr std::size_t kLeastSolvingBytes = 200'000;
-/// For a stream's short sums, and for the long ones of pages that the cache does not keep.
+/// For the rows of a stream's short sums. They take nothing more while the cache keeps their pages.
+constexpr std::size_t kShortReachDivisor = 16;
+/// For a stream's running short sums, and for the long ones of pages that the cache does not keep.
 constexpr std::size_t kShortSumsDivisor = 4;
 constexpr std::size_t kLongSumsDivisor = 16;
 /// The stream of the keys has a longer window only where the first group fills the cache. Its pages are then
 /// evicted soon, and any snapshot has the cache refuse the keys among them.
-constexpr std::size_t kRecalledKeysDivisor = 4;
+constexpr std::size_t kCachedKeysDivisor = 4;
 /// A stream keeps this part of its usual memory for solving in any case, which does for light loss.
 constexpr std::size_t kLeastBacklogDivisor = 8;
 
@@ -42,7 +45,7 @@ void BulkReceiver::set_cache_bytes(std::size_t bytes) {
 void BulkReceiver::close_streams(const std::function<bool(wire::BulkStream, const Stream&)>& is_over) {
   std::erase_if(streams_, [&](const auto& stream) {
     const bool closes = is_over(stream.first, stream.second);
-    if (closes) stream.second.decoder.add_to(closed_streams_);
+    if (closes) stream.second.decoder->add_to(closed_streams_);
     return closes;
   });
 }
@@ -64,12 +67,16 @@ bool BulkReceiver::follow_streams(const wire::ManifestFrame& manifest, const wir
 
 void BulkReceiver::follow_stream(const wire::ManifestFrame::Stream& stream, std::uint64_t end) {
   const auto& [name, window] = stream;
-  if (!streams_.contains(name))
-    streams_.emplace(name, Stream{BulkDecoder(row_bytes_, window.next_row, wire::holds_pages(name))});
-  auto& [decoder, last_manifest] = streams_.at(name);
-  last_manifest = manifests_;
-  decoder.follow(window, end, room_of(name), memory_.recall);
-  const std::size_t usual = decoder.window_copy_bytes() + usual_solving_bytes();
+  Stream& followed = streams_[name];
+  if (!followed.decoder) {
+    const bool of_pages = wire::holds_pages(name);
+    followed.decoder = std::make_shared<BulkDecoder>(row_bytes_, window.next_row, of_pages,
+                                                     of_pages ? memory_.chunks : nullptr, name);
+  }
+  followed.last_manifest = manifests_;
+  BulkDecoder& decoder = *followed.decoder;
+  decoder.follow(window, end, room_of(name));
+  const std::size_t usual = decoder.usual_pinned_bytes() + usual_solving_bytes();
   if (decoder.solving_bytes() <= usual) return;
   decoder.drop_given_up();
   decoder.give_up_beyond(usual + (decoder.is_overwhelmed() ? 0 : memory_.cache_bytes / kSolvingDivisor));
@@ -107,14 +114,17 @@ void BulkReceiver::take_manifest(const wire::Block& block, const OnBlock& on_blo
       [&](const Role& role, const wire::RowPacket& packet) { use(role, packet, block.arrival, on_block); });
 }
 
-BulkDecoder::Room BulkReceiver::room_of(wire::BulkStream stream) const {
+DecoderRoom BulkReceiver::room_of(wire::BulkStream stream) const {
   const std::size_t cache = memory_.cache_bytes;
   std::size_t for_long = most_running_bytes(cache);
   if (wire::holds_pages(stream))
     for_long = memory_.has_room_for_all && memory_.has_room_for_all() ? 0 : cache / kLongSumsDivisor;
-  BulkDecoder::Room room{copied_window_bytes(cache), cache / kShortSumsDivisor + for_long, for_long};
-  if (stream == wire::kQuickStream) room.recalled = cache / kRecalledKeysDivisor;
-  if (stream == wire::kFlatStream && memory_.lasting_page_bytes) room.recalled = memory_.lasting_page_bytes();
+  else if (memory_.is_whole && memory_.is_whole())
+    for_long = 0;
+  DecoderRoom room{copied_window_bytes(cache), cache / kShortReachDivisor,
+                   cache / kShortSumsDivisor + for_long, for_long};
+  if (stream == wire::kQuickStream) room.in_cache = cache / kCachedKeysDivisor;
+  if (stream == wire::kFlatStream && memory_.lasting_page_bytes) room.in_cache = memory_.lasting_page_bytes();
   return room;
 }
 
@@ -134,8 +144,8 @@ bool BulkReceiver::is_of_use(const Role& role) {
   const auto stream = streams_.find(role.stream);
   if (stream == streams_.end()) return false;
   const auto* sum = std::get_if<Sum>(&role.content);
-  stream->second.decoder.set_short_of_time(short_of_time_);
-  return sum == nullptr || !stream->second.decoder.passes_over(*sum);
+  stream->second.decoder->set_short_of_time(short_of_time_);
+  return sum == nullptr || !stream->second.decoder->passes_over(*sum);
 }
 
 void BulkReceiver::use(const Role& role, const wire::RowPacket& packet, Instant arrival,
@@ -144,8 +154,8 @@ void BulkReceiver::use(const Role& role, const wire::RowPacket& packet, Instant 
   if (std::holds_alternative<WholeFrame>(role.content)) return give(packet.row);
   const auto stream = streams_.find(role.stream);
   if (stream == streams_.end()) return;
-  const FrameSink sink{std::ref(give), memory_.recall};
-  BulkDecoder& decoder = stream->second.decoder;
+  const FrameSink sink = std::ref(give);
+  BulkDecoder& decoder = *stream->second.decoder;
   if (const auto* sum = std::get_if<Sum>(&role.content))
     return decoder.take_sum(*sum, packet.row, role.checks, sink);
   last_stream_ = role.stream;
@@ -156,25 +166,25 @@ void BulkReceiver::drop_backlog(std::size_t bytes) {
   const std::size_t room = memory_bytes() - std::min(bytes, memory_bytes());
   std::vector<BulkDecoder*> of_pages;
   for (auto& [name, stream] : streams_) {
-    stream.decoder.drop_given_up();
-    if (wire::holds_pages(name)) of_pages.push_back(&stream.decoder);
+    stream.decoder->drop_given_up();
+    if (wire::holds_pages(name)) of_pages.push_back(stream.decoder.get());
   }
   std::ranges::stable_sort(of_pages, std::greater(), &BulkDecoder::solving_bytes);
   for (BulkDecoder* decoder : of_pages) {
-    const std::size_t least = decoder->window_copy_bytes() + usual_solving_bytes() / kLeastBacklogDivisor;
+    const std::size_t least = decoder->usual_pinned_bytes() + usual_solving_bytes() / kLeastBacklogDivisor;
     decoder->give_up_beyond(std::max(least, room_for(decoder->solving_bytes(), room)));
   }
 }
 
 void BulkReceiver::give_up_solving(std::size_t bytes) {
   for (auto& [name, stream] : streams_) {
-    if (memory_bytes() > bytes) stream.decoder.drop_given_up();
+    if (memory_bytes() > bytes) stream.decoder->drop_given_up();
   }
   // A page that stays lost costs a turn, where the other streams' frames come again sooner.
   for (const bool of_pages : {false, true}) {
     for (auto& [name, stream] : streams_) {
       if (wire::holds_pages(name) != of_pages) continue;
-      BulkDecoder& decoder = stream.decoder;
+      BulkDecoder& decoder = *stream.decoder;
       if (!of_pages) decoder.stop_running_beyond(room_for(decoder.running_bytes(), bytes));
       decoder.give_up_beyond(room_for(decoder.solving_bytes(), bytes));
     }
@@ -184,21 +194,25 @@ void BulkReceiver::give_up_solving(std::size_t bytes) {
 void BulkReceiver::shrink(std::size_t bytes) {
   if (memory_bytes() > bytes) vouchers_.shed(0);
   for (auto& [name, stream] : streams_)
-    stream.decoder.stop_running_beyond(room_for(stream.decoder.running_bytes(), bytes));
+    stream.decoder->stop_running_beyond(room_for(stream.decoder->running_bytes(), bytes));
   for (auto& [name, stream] : streams_) {
-    if (memory_bytes() > bytes) stream.decoder.forget_the_past();
+    if (memory_bytes() > bytes) stream.decoder->forget_the_past();
   }
   for (auto& [name, stream] : streams_) {
     if (memory_bytes() > bytes && name != last_stream_ &&
-        stream.decoder.solving_bytes() > wire::kLargeFrameBytes)
-      stream.decoder.drop_arriving_frame();
+        stream.decoder->solving_bytes() > wire::kLargeFrameBytes)
+      stream.decoder->drop_arriving_frame();
   }
 }
 
 std::size_t BulkReceiver::memory_bytes() const {
   std::size_t bytes = vouchers_.memory_bytes();
-  for (const auto& [name, stream] : streams_) bytes += stream.decoder.memory_bytes();
+  for (const auto& [name, stream] : streams_) bytes += stream.decoder->memory_bytes();
   return bytes;
+}
+
+void BulkReceiver::check_invariants() const {
+  for (const auto& [name, stream] : streams_) stream.decoder->check_invariants();
 }
 
 void BulkReceiver::add_to(wire::ReceiverCounters& counters) const {
@@ -206,7 +220,7 @@ void BulkReceiver::add_to(wire::ReceiverCounters& counters) const {
   counters.bulk_bytes_lost += closed_streams_.bulk_bytes_lost;
   counters.rows_recovered += closed_streams_.rows_recovered;
   counters.rows_refused += closed_streams_.rows_refused;
-  for (const auto& [name, stream] : streams_) stream.decoder.add_to(counters);
+  for (const auto& [name, stream] : streams_) stream.decoder->add_to(counters);
 }
 
 }  // namespace kestrel::repair

@@ -1,15 +1,27 @@
 // Follows the manifests, gives out the frames of the bulk streams, and recovers those that were lost.
 #pragma once
 
-#include "format/repair/bulk_decoder.h"
+#include <functional>
+#include <map>
+#include <memory>
+#include <variant>
+
+#include "format/repair/sum_code.h"
 #include "format/repair/vouchers.h"
+#include "format/wire/frames.h"
 
 namespace kestrel::repair {
 
+class BulkDecoder;
+class ChunkPool;
+struct DecoderRoom;
+
 /// What a receiver may keep, and what it has a use for.
 struct ReceiverMemory {
-  std::size_t cache_bytes = 64'000'000;  ///< Its copies of rows take a part of this.
-  RecallPage recall;                     ///< Without it, only running sums are of use in a long window.
+  std::size_t cache_bytes = 64'000'000;  ///< The rows that it pins take a part of this.
+  /// Where the cache keeps its pages, and so where their rows are written. Without it, only running sums are
+  /// of use in a long window.
+  std::shared_ptr<ChunkPool> chunks;
   /// Whether the cache has room for every page. A page that it lets go is then no sign that it will lack
   /// others.
   std::function<bool()> has_room_for_all;
@@ -20,6 +32,9 @@ struct ReceiverMemory {
   std::function<bool(wire::BulkStream)> wants;
   /// How many bytes of the flat stream's latest pages the cache is sure to keep for as long as a sum runs.
   std::function<std::size_t()> lasting_page_bytes;
+  /// Whether the cache has every page and no snapshot. It can then wait for any other frame to air again, so
+  /// only the usual loss of those is mended.
+  std::function<bool()> is_whole;
 };
 
 class BulkReceiver {
@@ -45,7 +60,9 @@ class BulkReceiver {
   void set_cache_bytes(std::size_t bytes);
 
   [[nodiscard]] std::size_t cache_bytes() const { return memory_.cache_bytes; }
+  /// It counts what it pins among the cache's chunks too.
   [[nodiscard]] std::size_t memory_bytes() const;
+  void check_invariants() const;
   void add_to(wire::ReceiverCounters& counters) const;
 
  private:
@@ -57,7 +74,7 @@ class BulkReceiver {
     wire::BulkStream stream = wire::kQuickStream;
   };
   struct Stream {
-    BulkDecoder decoder;
+    std::shared_ptr<BulkDecoder> decoder;
     std::uint64_t last_manifest = 0;
   };
 
@@ -67,7 +84,7 @@ class BulkReceiver {
   void close_streams(const std::function<bool(wire::BulkStream, const Stream&)>& is_over);
   [[nodiscard]] bool is_of_use(const Role& role);
   void use(const Role& role, const wire::RowPacket& packet, Instant arrival, const OnBlock& on_block);
-  [[nodiscard]] BulkDecoder::Room room_of(wire::BulkStream stream) const;
+  [[nodiscard]] DecoderRoom room_of(wire::BulkStream stream) const;
   /// What a stream's equations and the rows around its holes take under the usual loss, at most.
   [[nodiscard]] std::size_t usual_solving_bytes() const;
   /// What a part may take if all are to take at most `bytes`.

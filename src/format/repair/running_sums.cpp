@@ -14,6 +14,7 @@ void RunningSums::open(const Sum& sum) {
 }
 
 void RunningSums::add(std::uint64_t row, ByteView bytes) {
+  if (count_ == 0) return;
   for (auto& [sum, total] : by_class_[row & (by_class_.size() - 1)]) {
     if (const std::uint8_t factor = sum.factor_of(row); factor != 0) wire::add_multiple(factor, bytes, total);
   }

@@ -1,5 +1,7 @@
 #include "format/repair/sum_code.h"
 
+#include "format/wire/vector_registers.h"
+
 namespace kestrel::repair {
 
 Sum::Sum(std::uint64_t seed, std::uint64_t first, std::uint64_t end, std::uint8_t class_bits,
@@ -25,6 +27,7 @@ Sum::Sum(const wire::BulkWindow& window, std::uint64_t end, std::uint8_t number,
 
 wire::Checksum write_check(std::uint64_t row, std::span<std::uint8_t> with_check) {
   const wire::Checksum checksum = wire::checksum_of(with_check.first(with_check.size() - kCheckBytes));
+  wire::clear_upper_vectors();
   const wire::Checksum check = std::max(scramble(row, checksum), kLeastCheck);
   std::memcpy(with_check.last(kCheckBytes).data(), &check, kCheckBytes);
   return check;

@@ -53,7 +53,7 @@ class Vouchers {
     Run* run = run_of(packet.id);
     if (run == nullptr) return false;
     const std::size_t place = packet.id.number - run->first.number;
-    const auto voucher = std::ranges::lower_bound(run->vouchers, place, {}, &Voucher::place);
+    const auto voucher = run->first_from(place);
     if (voucher == run->vouchers.end() || voucher->place != place || voucher->used) return true;
     const bool is_wanted = wanted(voucher->role);
     if (is_wanted && wire::short_digest_of(packet.row) != voucher->digest) return false;
@@ -108,6 +108,11 @@ class Vouchers {
 
     [[nodiscard]] bool has(wire::PacketId id) const {
       return id.number - first.number < count && id.flow == first.flow && id.sender == first.sender;
+    }
+    [[nodiscard]] auto first_from(std::size_t place) {
+      // A run that is on its way usually has a voucher for every packet.
+      if (vouchers.size() == count) return vouchers.begin() + static_cast<std::ptrdiff_t>(place);
+      return std::ranges::lower_bound(vouchers, place, {}, &Voucher::place);
     }
     [[nodiscard]] std::size_t memory_bytes() const {
       return sizeof(Run) + vouchers.capacity() * sizeof(Voucher);

@@ -5,6 +5,7 @@
 #include <array>
 
 #include "format/wire/gfni.h"
+#include "format/wire/vector_registers.h"
 
 // ISA-L takes no const pointers, though it writes only to the outputs.
 namespace kestrel::wire {
@@ -40,6 +41,7 @@ void multiply_rows(ByteView matrix, std::span<const std::uint8_t* const> inputs,
   ec_init_tables(columns, rows, const_cast<std::uint8_t*>(matrix.data()), matrix_tables.data());
   ec_encode_data(static_cast<int>(row_bytes), columns, rows, matrix_tables.data(),
                  const_cast<std::uint8_t**>(inputs.data()), const_cast<std::uint8_t**>(outputs.data()));
+  clear_upper_vectors();
 }
 
 void add_multiples_by_tables(ByteView factors, std::span<const std::uint8_t* const> rows,
@@ -50,6 +52,7 @@ void add_multiples_by_tables(ByteView factors, std::span<const std::uint8_t* con
     ec_encode_data_update(static_cast<int>(sum.size()), 1, 1, 0,
                           const_cast<std::uint8_t*>(tables()[factor].data()), const_cast<std::uint8_t*>(row),
                           &output);
+    clear_upper_vectors();
   };
   if (rows.size() == 1) return add(factors.front(), rows.front());
   Bytes product(sum.size());

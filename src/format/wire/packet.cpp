@@ -2,8 +2,18 @@
 
 #include "base/record/limits.h"
 #include "format/wire/checksum.h"
+#include "format/wire/vector_registers.h"
 
 namespace kestrel::wire {
+namespace {
+
+Checksum checksum_due(ByteView datagram) {
+  const Checksum checksum = checksum_of(datagram.subspan(sizeof(Checksum)));
+  clear_upper_vectors();
+  return checksum;
+}
+
+}  // namespace
 
 Bytes write_packet(const AirPacket& packet) {
   Bytes datagram;
@@ -21,7 +31,7 @@ Bytes write_packet(const AirPacket& packet) {
 }
 
 void set_checksum(std::span<std::uint8_t> datagram) {
-  const Checksum checksum = checksum_of(datagram.subspan(sizeof(Checksum)));
+  const Checksum checksum = checksum_due(datagram);
   std::memcpy(datagram.data(), &checksum, sizeof checksum);
 }
 
@@ -37,8 +47,7 @@ std::optional<AirPacket> peek_packet(ByteView datagram) {
 }
 
 std::variant<AirPacket, PacketFault> read_packet(ByteView datagram) {
-  if (datagram.size() <= sizeof(Checksum) ||
-      Reader(datagram).fixed<Checksum>() != checksum_of(datagram.subspan(sizeof(Checksum))))
+  if (datagram.size() <= sizeof(Checksum) || Reader(datagram).fixed<Checksum>() != checksum_due(datagram))
     return PacketFault::kDamaged;
   if (const std::uint8_t format = datagram[kFormatOffset]; format != kAirFormat)
     return format < kAirFormat ? PacketFault::kEarlierFormat : PacketFault::kLaterFormat;

@@ -6,6 +6,7 @@
 
 #include "expected_failure.h"
 #include "format/repair/air_receiver.h"
+#include "format/repair/test_cache.h"
 
 namespace kestrel::broadcast {
 namespace {
@@ -23,7 +24,11 @@ class Bulk : public testing::Test {
  public:
   using Link = std::function<void(const Bytes&)>;
 
-  void TearDown() override { EXPECT_EQ(receiver.counters().rows_refused, 0); }
+  void TearDown() override {
+    EXPECT_EQ(receiver.counters().rows_refused, 0);
+    receiver.check_invariants();
+    EXPECT_TRUE(cache.is_intact());
+  }
 
   void send(Duration span, const Link& link) {
     streams.plan(rate,
@@ -67,14 +72,9 @@ class Bulk : public testing::Test {
                                     {.groups = only(2), .bytes = 90'000'000}};
   BlockMaker maker{kFeed, 1, wire::certify(kRoot, kFeed, wire::KeySeed{2}, 1), settings};
   BulkStreams streams;
-  std::map<PageNumber, wire::PageFrame> cache;
-  double recalls = 0;
-  repair::RecallPage recall = [this](GroupIndex, RecordId id) {
-    ++recalls;
-    const auto found = cache.find(page_of(id));
-    return found == cache.end() ? std::nullopt : std::optional(found->second);
-  };
-  repair::AirReceiver receiver{kFeed, wire::public_key_of(kRoot), 0, {settings.terminal_cache_bytes, recall}};
+  repair::TestCache cache{settings.terminal_cache_bytes};
+  repair::AirReceiver receiver{
+      kFeed, wire::public_key_of(kRoot), 0, {settings.terminal_cache_bytes, cache.chunks()}};
   Instant now{1h};
   std::size_t most_frames = SIZE_MAX;
   std::size_t frame_bytes = 4000;  ///< The most.
@@ -111,7 +111,7 @@ class Bulk : public testing::Test {
         Reader(page != nullptr ? page->coded : std::get<wire::ModelFrame>(frame).model).fixed<PageNumber>();
     ASSERT_TRUE(std::ranges::equal(block.payload, sent_.at(number)));
     ++arrivals[number];
-    if (page != nullptr) cache[number] = wire::as_page(sent_[number]).value();
+    if (page != nullptr) cache.keep(number, page->coded);
   }
 
   std::deque<Bytes> sent_;
@@ -243,14 +243,12 @@ TEST_F(Bulk, AReceiverThatStartsInSteadyLossSoonCatchesUpNearTheCache) {
 TEST_F(Bulk, AReceiverThatIsShortOfTimeLeavesABurstUntilItHasTime) {
   send(12s);
   receiver.set_short_of_time(true);
-  recalls = 0;
   send(300ms, 1);
-  send(3s);
-  EXPECT_LT(recalls, rate);
+  send(6s);
+  EXPECT_LT(receiver.counters().rows_recovered, rate / 100);
   receiver.set_short_of_time(false);
-  send(3s);
-  EXPECT_GT(recalls, 10 * rate);
   send(9s);
+  EXPECT_GT(receiver.counters().rows_recovered, rate / 10);
   EXPECT_EQ(missing(), 0);
 }
 
@@ -312,13 +310,14 @@ TEST_F(Bulk, MendsBurstsInFramesThatNoCacheKeeps) {
 
 TEST_F(Bulk, MendsLossesInAGustWhileTheCacheRecodesItsPages) {
   disks.back().bytes = 30'000'000;
-  receiver = {
-      kFeed, wire::public_key_of(kRoot), 0, {settings.terminal_cache_bytes, recall, [] { return true; }}};
+  receiver = {kFeed, wire::public_key_of(kRoot), 0, {settings.terminal_cache_bytes, cache.chunks(), [] {
+                                                       return true;
+                                                     }}};
   send(10s);
   gusts = true;
   send(1s);
   for (int second = 0; second < 10; ++second) {
-    for (auto& [page, frame] : cache) frame.version += page + 1000 < arrivals.size() ? 1 : 0;
+    while (cache.size() > 1000) cache.drop(cache.oldest());
     send(20ms, 1);
     send(1s, 0.02);
   }
@@ -329,7 +328,7 @@ TEST_F(Bulk, MendsBurstsForACacheThatKeepsLessThanTheWindow) {
   const auto send_and_evict = [&](Duration span, double loss) {
     send(span, [&](const Bytes& packet) {
       if (!chance(loss)) hear(packet);
-      if (cache.size() > 2000) cache.erase(cache.begin());
+      if (cache.size() > 2000) cache.drop(cache.oldest());
     });
   };
   send_and_evict(28s, 0);
@@ -350,22 +349,17 @@ TEST_F(Bulk, MendsLossesSoonAfterPowerOnAndAfterALongFade) {
   }
 }
 
-TEST_F(Bulk, SolvesForPagesThatTheCacheHasChangedOrDropped) {
+TEST_F(Bulk, SolvesForPagesThatTheCacheHasDropped) {
   send(8s);
-  const Bytes other(kMaxCodedPageBytes, 'x');
   for (int round = 0; round < 40; ++round) {
     send(200ms, 0.01);
-    for (int page = 0; page < 3; ++page) {
-      const auto victim = std::prev(cache.end(), 1 + static_cast<int>(random() % 1000));
-      if (page == 0) cache.erase(victim);
-      if (page == 1) ++victim->second.version;
-      if (page == 2) victim->second.coded = ByteView(other).first(victim->second.coded.size());
-    }
+    // So many neighbours free a chunk or two.
+    const auto first = static_cast<PageNumber>(arrivals.size() - 1 - random() % 1000);
+    for (PageNumber page = first; page < first + (round % 4 == 0 ? 30 : 3); ++page) cache.drop(page);
   }
   send(100ms, 1);  // Only long sums reach the pages that the cache alone holds.
   send(4s);
   EXPECT_EQ(missing(), 0);
-  EXPECT_GT(recalls, 0);
 }
 
 TEST_F(Bulk, MendsTheUsualLossForATerminalThatKeepsNoPages) {
@@ -481,9 +475,10 @@ TEST_F(Bulk, ForgedRowsAndSumsChangeNothing) {
 
 TEST_F(Bulk, SkipsAStreamThatIsNotWantedAndTakesItUpAgain) {
   bool wants_keys = false;
-  receiver = {kFeed, wire::public_key_of(kRoot), 0, {.recall = recall, .wants = [&](wire::BulkStream stream) {
-                                                       return wants_keys || stream != wire::kQuickStream;
-                                                     }}};
+  receiver = {
+      kFeed, wire::public_key_of(kRoot), 0, {.chunks = cache.chunks(), .wants = [&](wire::BulkStream stream) {
+                                               return wants_keys || stream != wire::kQuickStream;
+                                             }}};
   send(2s, 0.01);
   send(1s);
   EXPECT_EQ(missing(), (arrivals.size() + 2) / 3);

@@ -271,12 +271,16 @@ void CachePolicy::evict(GroupSet groups, OwnMarket::Claim claim, Instant now) {
   };
   const PageNumber next = disks_.next_page_of_any(groups);
   int evicted = 0;
+  // Pages share their chunks with those that aired beside them, which may be staying.
+  const std::size_t most_waste = pages_.wasted_bytes() + share_of(cache_bytes_, kWasteShare);
   for (const auto& [start, end] : {std::pair(next, PageNumber{kMaxPages}), std::pair(PageNumber{0}, next)}) {
     for (PageNumber page = first_from(start); page < end && is_over(); page = first_from(page + 1)) {
       if ((lowest == kKeyGroup && protected_.contains(page)) || own_market_.claim_of(page) > claim) continue;
       for (GroupSet left = groups; left != 0;) pages_.erase(take_lowest(left), page);
+      pages_.compact(groups_of(section_of(lowest)) & ~groups, page);
       evicted_ = now;
       if (++evicted % kPagesBetweenTrims == 0) trim(section_of(lowest));
+      if (pages_.wasted_bytes() > most_waste) pages_.compact();
     }
   }
   if (is_over()) trim(section_of(lowest));
@@ -333,7 +337,9 @@ void CachePolicy::tidy(std::size_t bytes, Instant now) {
   old_values_.drop_through(
       std::min(rings_[kFirstSection].tail(), holds_.empty() ? kNever : std::ranges::min(holds_)));
   if (recoding_.shortfall(recoding_room(), layout_.all_groups()) > 0) drop_spare_old_values();
-  if (recoder_.has_room() && !short_of_time_) recoding_.start(recoder_, recoding_room());
+  // Beyond the cache, what recoding frees would shorten no wait.
+  if (recoder_.has_room() && !short_of_time_ && has_room_for_all())
+    recoding_.start(recoder_, recoding_room());
   if (share_ < cache_bytes_ && now - weighed_ >= kOwnMarketInterval) {
     weighed_ = now;
     weigh_own_market();

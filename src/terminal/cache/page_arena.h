@@ -1,25 +1,32 @@
-// Holds pages' bytes end to end in equal chunks, with no heap block for each.
+// Holds pages' bytes in equal chunks: where their rows lie, or else end to end in lanes.
 #pragma once
 
 #include <map>
 #include <memory>
 
 #include "base/record/bytes.h"
+#include "format/repair/chunk_pool.h"
 
 namespace kestrel::core {
 
 /// Pages of one disk are replaced in the order in which they came, so their chunks empty by themselves.
 class PageArena {
  public:
-  using Location = std::uint32_t;
+  using Location = repair::ChunkPool::Location;
   /// Pages that will live about equally long share a lane.
   using Lane = std::uint32_t;
   /// A location can name no more.
   static constexpr std::size_t kMostBytes = 4'000'000'000;
 
-  explicit PageArena(std::size_t cache_bytes);
+  /// No other arena may have pages in that pool.
+  explicit PageArena(std::shared_ptr<repair::ChunkPool> pool) : pool_(std::move(pool)) {}
+  PageArena(const PageArena&) = delete;
+  PageArena& operator=(const PageArena&) = delete;
+  ~PageArena() { pool_->release_all(); }
 
-  Location add(Lane lane, std::initializer_list<ByteView> pieces);
+  /// Keeps the two together. They stay where they are if they are of a frame that is being received, and are
+  /// otherwise copied into the lane.
+  Location add(Lane lane, ByteView head, ByteView body);
   void remove(Location location, std::size_t size);
   /// The bytes are gathered in `scratch` if they do not lie together.
   [[nodiscard]] ByteView read(Location location, std::size_t size, Bytes& scratch) const;
@@ -28,35 +35,23 @@ class PageArena {
 
   /// Whether moving these bytes would help to empty a chunk.
   [[nodiscard]] bool is_stranded(Location location, std::size_t size) const;
-  /// What chunks that are no longer being filled have room for.
-  [[nodiscard]] std::size_t wasted_bytes() const;
-  [[nodiscard]] std::size_t live_bytes() const { return live_bytes_; }
-  [[nodiscard]] std::size_t memory_bytes() const;
+  /// What moving all those would free.
+  [[nodiscard]] std::size_t wasted_bytes() const { return pool_->wasted_bytes(); }
+  [[nodiscard]] std::size_t live_bytes() const { return pool_->claimed_bytes(); }
+  /// It counts the chunks that only repair keeps too, since evicting their pages has freed nothing.
+  [[nodiscard]] std::size_t memory_bytes() const { return pool_->memory_bytes(); }
+  void check_invariants() const { pool_->check_invariants(); }
 
  private:
-  static constexpr std::uint32_t kNone = UINT32_MAX;
-  struct Chunk {
-    std::unique_ptr<std::uint8_t[]> bytes;  // NOLINT(*-c-arrays): a vector would clear them
-    std::uint32_t next = kNone;             ///< Where a page that passes its end goes on.
-    std::uint16_t live_bytes = 0;
-    bool filling = false;
-  };
+  using Index = repair::ChunkPool::Index;
+  /// The pinned chunk that a lane is filling.
   struct End {
-    std::uint32_t chunk = kNone;
+    Index chunk = 0;
     std::size_t used = 0;
   };
 
-  /// Visits each chunk that the bytes lie in, with the offset and the count of those in it.
-  template <typename Visit>
-  void each_part(Location location, std::size_t size, const Visit& visit) const;
-  void extend(End& end);
-  void release_if_empty(std::uint32_t index);
-
-  std::size_t chunk_bytes_;
-  std::vector<Chunk> chunks_;
-  std::vector<std::uint32_t> free_;
+  std::shared_ptr<repair::ChunkPool> pool_;
   std::map<Lane, End> ends_;
-  std::size_t live_bytes_ = 0;
 };
 
 }  // namespace kestrel::core

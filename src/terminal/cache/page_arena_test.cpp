@@ -22,7 +22,7 @@ class Arena : public testing::Test {
     Bytes bytes(size);
     for (std::uint8_t& byte : bytes) byte = static_cast<std::uint8_t>(random());
     const std::size_t cut = random() % (size + 1);
-    return {arena.add(lane, {ByteView(bytes).first(cut), ByteView(bytes).subspan(cut)}), bytes};
+    return {arena.add(lane, ByteView(bytes).first(cut), ByteView(bytes).subspan(cut)), bytes};
   }
   void remove(const Page& page) { arena.remove(page.location, page.bytes.size()); }
 
@@ -33,12 +33,13 @@ class Arena : public testing::Test {
       ASSERT_TRUE(std::ranges::equal(arena.read(page.location, page.bytes.size(), scratch), page.bytes));
       bytes += page.bytes.size();
     }
+    arena.check_invariants();
     ASSERT_EQ(arena.live_bytes(), bytes);
     ASSERT_GE(arena.memory_bytes(), bytes + arena.wasted_bytes());
   }
 
   std::mt19937 random{3};  // NOLINT(cert-*): tests must repeat
-  PageArena arena{kCacheBytes};
+  PageArena arena{std::make_shared<repair::ChunkPool>(kCacheBytes)};
 };
 
 TEST_F(Arena, GivesBackPagesOfEverySizeAndThenItsMemory) {
@@ -83,14 +84,15 @@ TEST_F(Arena, MovingWhatIsStrandedFreesWhatIsWasted) {
   ASSERT_GT(arena.wasted_bytes(), arena.live_bytes());
   for (Page& page : kept) {
     if (!arena.is_stranded(page.location, page.bytes.size())) continue;
-    arena.remove(std::exchange(page.location, arena.add(1, {page.bytes})), page.bytes.size());
+    arena.remove(std::exchange(page.location, arena.add(1, {}, page.bytes)), page.bytes.size());
   }
   expect_to_hold(kept);
   EXPECT_LT(arena.wasted_bytes(), arena.live_bytes() / 20);
 }
 
 TEST_F(Arena, ABurstFarPastASmallCacheLeavesNothingBehind) {
-  arena = PageArena(256'000);
+  std::destroy_at(&arena);
+  std::construct_at(&arena, std::make_shared<repair::ChunkPool>(256'000));
   for (int burst = 0; burst < 2; ++burst) {
     std::deque<Page> pages;
     while (arena.live_bytes() < 3'000'000) pages.push_back(add(pages.size() % 3, 2500));

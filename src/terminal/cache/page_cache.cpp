@@ -6,21 +6,27 @@
 namespace kestrel::core {
 namespace {
 
-// A page of keys is stored after its range: two sizes, the lower bound, and the upper if there is one.
-constexpr std::size_t kRangeSizesBytes = 2;
-static_assert(kMaxKeyBytes < UINT8_MAX &&
-              kMaxCodedPageBytes + kRangeSizesBytes + 2 * kMaxKeyBytes <= UINT16_MAX);
+// A page of keys is stored after its range and its own size. Those are as on the air, so that it can stay in
+// its rows.
+constexpr std::size_t kMostRangeBytes = 2 * (2 + kMaxKeyBytes) + 4;
+static_assert(kMaxCodedPageBytes + kMostRangeBytes <= UINT16_MAX);
 
-Bytes write_range(const KeyRange& range) {
-  Bytes bytes{static_cast<std::uint8_t>(range.lower.size()),
-              static_cast<std::uint8_t>(range.upper ? range.upper->size() + 1 : 0)};
-  Writer(bytes).raw(as_bytes(range.lower));
-  if (range.upper) Writer(bytes).raw(as_bytes(*range.upper));
+Bytes write_range(const KeyRange& range, std::size_t coded_bytes) {
+  Bytes bytes;
+  bytes.reserve(kMostRangeBytes);
+  Writer out(bytes);
+  out.text(range.lower);
+  out.varint(range.upper ? 1 : 0);
+  if (range.upper) out.text(*range.upper);
+  out.varint(coded_bytes);
   return bytes;
 }
 
-std::size_t range_bytes(ByteView stored) {
-  return kRangeSizesBytes + stored[0] + std::max<std::size_t>(stored[1], 1) - 1;
+ByteView after_range(ByteView stored) {
+  Reader in(stored);
+  in.sized();
+  if (in.varint() != 0) in.sized();
+  return in.sized();
 }
 
 /// Each lane has a chunk that is partly empty, so the later groups of a wide schema share one.
@@ -43,8 +49,7 @@ const CachedPage* PageCache::usable(GroupIndex group, RecordId id) const {
 
 PageImage PageCache::image(GroupIndex group, const CachedPage& cached, Bytes& scratch) const {
   const ByteView stored = arena_.read(cached.location, cached.size, scratch);
-  return {group, cached.model, cached.first_slot,
-          stored.subspan(group == kKeyGroup ? range_bytes(stored) : 0)};
+  return {group, cached.model, cached.first_slot, group == kKeyGroup ? after_range(stored) : stored};
 }
 
 std::optional<wire::PageFrame> PageCache::as_frame(GroupIndex group, RecordId id, Bytes& scratch) const {
@@ -63,10 +68,9 @@ std::optional<wire::PageFrame> PageCache::as_frame(GroupIndex group, RecordId id
 KeyRange PageCache::range_of(PageNumber page) const {
   const CachedPage& cached = *tables_[kKeyGroup].find(record_id(page, 0));
   Bytes scratch;
-  const ByteView stored = arena_.read(
-      cached.location, std::min<std::size_t>(cached.size, kRangeSizesBytes + 2 * kMaxKeyBytes), scratch);
-  KeyRange range{std::string(as_text(stored.subspan(kRangeSizesBytes, stored[0])))};
-  if (stored[1] != 0) range.upper = as_text(stored.subspan(kRangeSizesBytes + stored[0], stored[1] - 1U));
+  Reader in(arena_.read(cached.location, std::min<std::size_t>(cached.size, kMostRangeBytes), scratch));
+  KeyRange range{std::string(as_text(in.sized()))};
+  if (in.varint() != 0) range.upper = as_text(in.sized());
   return range;
 }
 
@@ -105,7 +109,7 @@ void PageCache::set_indexed(PageNumber page, bool indexed) {
 
 void PageCache::store(GroupIndex group, PageNumber page, CachedPage cached, const KeyRange* range,
                       ByteView coded, bool aired) {
-  const Bytes bounds = range != nullptr ? write_range(*range) : Bytes();
+  const Bytes bounds = range != nullptr ? write_range(*range, coded.size()) : Bytes();
   const bool to_be_indexed = cached.indexed;
   if (range != nullptr) {
     const CachedPage* old = tables_[group].find(record_id(page, 0));
@@ -114,7 +118,7 @@ void PageCache::store(GroupIndex group, PageNumber page, CachedPage cached, cons
   }
 
   cached.size = static_cast<std::uint16_t>(bounds.size() + coded.size());
-  cached.location = arena_.add(lane_of(group, aired), {bounds, coded});
+  cached.location = arena_.add(lane_of(group, aired), bounds, coded);
   tables_[group].put(page, cached, arena_);
   if (range != nullptr) set_indexed(page, to_be_indexed);
 }
@@ -262,13 +266,26 @@ void PageCache::compact() {
       if (arena_.is_stranded(cached.location, cached.size))
         stranded.push_back(record_id(page, cached.first_slot));
     });
-    for (const RecordId id : stranded) {
-      CachedPage* cached = tables_[group].find(id);
-      const PageArena::Location moved = arena_.add(lane_of(static_cast<GroupIndex>(group), false),
-                                                   {arena_.read(cached->location, cached->size, scratch)});
-      arena_.remove(std::exchange(cached->location, moved), cached->size);
+    for (const RecordId id : stranded) move_to_lane(static_cast<GroupIndex>(group), id, scratch);
+  }
+}
+
+void PageCache::compact(GroupSet groups, PageNumber page) {
+  Bytes scratch;
+  for (groups &= layout_.all_groups(); groups != 0;) {
+    const GroupIndex group = take_lowest(groups);
+    for (const CachedPage& cached : tables_[group].overlapping(page)) {
+      if (arena_.is_stranded(cached.location, cached.size))
+        move_to_lane(group, record_id(page, cached.first_slot), scratch);
     }
   }
+}
+
+void PageCache::move_to_lane(GroupIndex group, RecordId id, Bytes& scratch) {
+  CachedPage* cached = tables_[group].find(id);
+  const PageArena::Location moved =
+      arena_.add(lane_of(group, false), {}, arena_.read(cached->location, cached->size, scratch));
+  arena_.remove(std::exchange(cached->location, moved), cached->size);
 }
 
 void PageCache::forget_unused_models() {
@@ -286,6 +303,7 @@ std::size_t PageCache::memory_bytes() const {
 }
 
 void PageCache::check_invariants() const {
+  arena_.check_invariants();
   std::size_t bytes = 0;
   std::size_t counted = 0;
   std::size_t indexed = 0;

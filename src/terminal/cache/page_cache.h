@@ -12,10 +12,10 @@ namespace kestrel::core {
 /// the ring's head, or as at its own version if that is later.
 class PageCache {
  public:
-  /// All must outlive the cache.
+  /// The references must outlive the cache.
   PageCache(const Layout& layout, PageReader& reader, const BySection<ReportRing>& rings,
-            std::size_t cache_bytes)
-      : layout_(layout), reader_(reader), rings_(rings), arena_(cache_bytes), tables_(kMaxGroups) {}
+            std::shared_ptr<repair::ChunkPool> chunks)
+      : layout_(layout), reader_(reader), rings_(rings), arena_(std::move(chunks)), tables_(kMaxGroups) {}
 
   [[nodiscard]] const PageTable& table(GroupIndex group) const { return tables_[group]; }
   [[nodiscard]] const BySection<ReportRing>& rings() const { return rings_; }
@@ -69,6 +69,8 @@ class PageCache {
 
   /// Moves pages out of chunks that have holes.
   void compact();
+  /// The same for one page of these groups, which would otherwise keep the chunks of its evicted neighbours.
+  void compact(GroupSet groups, PageNumber page);
   void forget_unused_models();
   [[nodiscard]] std::size_t wasted_bytes() const { return arena_.wasted_bytes(); }
   [[nodiscard]] std::size_t page_bytes() const { return arena_.live_bytes(); }
@@ -82,6 +84,7 @@ class PageCache {
   void store(GroupIndex group, PageNumber page, CachedPage cached, const KeyRange* range, ByteView coded,
              bool aired = false);
   void store(const wire::PageFrame& frame, const KeyRange& range, bool suspect);
+  void move_to_lane(GroupIndex group, RecordId id, Bytes& scratch);
   void set_range(PageNumber page, const KeyRange& range);
   void set_indexed(PageNumber page, bool indexed);
 

@@ -15,7 +15,7 @@ TEST(PageCache, APageOfKeysFollowsItsRangeWhetherOrNotItsNeighbourIsCached) {
   repair::ReportStream stream;
   const BySection<ReportRing> rings{ReportRing(kFirstSection, stream, schema, one_by_one),
                                     ReportRing(kOtherSection, stream, schema, one_by_one)};
-  PageCache pages(layout, reader, rings, 1'000'000);
+  PageCache pages(layout, reader, rings, std::make_shared<repair::ChunkPool>(1'000'000));
   pages.put({.version = 1});
 
   pages.apply(kFirstSection, 2, {0, kResized, {"", "M"}});

@@ -48,7 +48,7 @@ TEST(PageLookup, FindsAndReadsEveryRecordInAnyOrderAndPassesOverWhatItLacks) {
   repair::ReportStream stream;
   const BySection<ReportRing> rings{ReportRing(kFirstSection, stream, schema, one_by_one),
                                     ReportRing(kOtherSection, stream, schema, one_by_one)};
-  PageCache pages(layout, reader, rings, 1'000'000);
+  PageCache pages(layout, reader, rings, std::make_shared<repair::ChunkPool>(1'000'000));
   air_pages(store, reader, pages);
   const PageLookup lookup(reader, pages, rings);
 

@@ -28,7 +28,7 @@ TEST(Recoder, LeavesAPageThatHasAiredSinceItBegan) {
     rings[section_of(kGroup)].push({stream.next().value()});
     offset += size;
   }
-  PageCache pages(layout, reader, rings, 1'000'000);
+  PageCache pages(layout, reader, rings, std::make_shared<repair::ChunkPool>(1'000'000));
   store::ColumnPool pool;
   const auto columns = pool.columns_of(*store.peek(0), schema->groups[kGroup]);
   const broadcast::GroupModel model{kGroup,

@@ -14,7 +14,7 @@ TEST(LatePage, IsNotTakenOnceItsNextReportHasLeftTheRing) {
   repair::ReportStream stream;
   BySection<ReportRing> rings{ReportRing(kFirstSection, stream, schema, one_by_one),
                               ReportRing(kOtherSection, stream, schema, one_by_one)};
-  PageCache pages(layout, reader, rings, 1'000'000);
+  PageCache pages(layout, reader, rings, std::make_shared<repair::ChunkPool>(1'000'000));
   ReportRing& ring = rings[kFirstSection];
   for (int report = 0; report < 3; ++report) ring.push({});
   ring.pop();

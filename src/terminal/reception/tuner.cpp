@@ -46,23 +46,22 @@ Tuner::Tuner(ChannelIndex channel, FollowedFeed& feed, std::uint32_t least_key_s
     : channel_(channel),
       feed_(feed),
       listener_(listener),
-      receiver_(settings_.feed, settings_.root_key, least_key_serial,
-                {settings_.cache_bytes,
-                 [this](GroupIndex group, RecordId first) {
-                   return cache_ ? cache_->pages().as_frame(group, first, recalled_) : std::nullopt;
-                 },
-                 [this] { return cache_ && cache_->policy().has_room_for_all(); },
-                 [this](const wire::BlockLabel& label) {
-                   return feed_.lineage().standing_of(label.rank(), label.name) ==
-                          FollowedLineage::Standing::kPresent;
-                 },
-                 nullptr, [this] { return cache_ ? cache_->policy().lasting_page_bytes() : SIZE_MAX; }},
-                channel),
+      receiver_(
+          settings_.feed, settings_.root_key, least_key_serial,
+          {settings_.cache_bytes, chunks_, [this] { return cache_ && cache_->policy().has_room_for_all(); },
+           [this](const wire::BlockLabel& label) {
+             return feed_.lineage().standing_of(label.rank(), label.name) ==
+                    FollowedLineage::Standing::kPresent;
+           },
+           nullptr, [this] { return cache_ ? cache_->policy().lasting_page_bytes() : SIZE_MAX; },
+           [this] { return is_whole_; }},
+          channel),
       on_block_([this](const wire::Block& block) { take_block(block); }),
       on_row_(std::bind_front(&Tuner::take_row, this)) {}
 
 LocalCache& Tuner::resume() {
-  cache_ = std::make_unique<LocalCache>(*feed_.schema(), reports_, settings_);
+  cache_.reset();
+  cache_ = std::make_unique<LocalCache>(*feed_.schema(), reports_, settings_, chunks_);
   cache_->set_share(share_);
   return *cache_;
 }
@@ -306,6 +305,8 @@ void Tuner::advance(Instant now, const ReadLoad& reads) {
   while (!deferred_.empty() && now - deferred_.oldest().arrival > kLongestDeferral) deferred_.pop();
   // A terminal that works through a backlog has only old arrivals, though its line is not dark.
   const bool is_lit = std::exchange(has_new_datagram_, false) || now - last_datagram_ <= kDark;
+  is_whole_ = cache_ && !reads.pinned && gap(now) == Gap::kNone &&
+              !cache_->policy().lacks_pages(cache_->layout().all_groups());
   if (!cache_) return;
   guarded(now, [&] {
     check_gap(now);
@@ -331,8 +332,8 @@ void Tuner::fit(Instant now, const ReadLoad& reads) {
 
 std::size_t Tuner::overflow(const ReadLoad& reads) const {
   if (!cache_) return 0;
-  std::size_t least =
-      kLeastRoom + cache_->reader().memory_bytes() + reception_bytes() - deferred_.memory_bytes();
+  std::size_t least = kLeastRoom + cache_->reader().memory_bytes() + reception_bytes() +
+                      chunks_->pinned_bytes() - deferred_.memory_bytes();
   for (const Section section : kSections) least += reports_.stream(section).newest_bytes();
   const std::size_t bytes = memory_bytes(reads);
   return bytes - std::min(bytes, std::max(share_, least));
@@ -367,6 +368,9 @@ void Tuner::give_up(Saving saving, std::size_t bytes, Instant now) {
   } else if (cache_) {
     cache_->give_up(saving, bytes, now);
   }
+  // Rows that repair has let go may lie between pages.
+  if (cache_ && (saving == Saving::kArrivingPackets || saving == Saving::kPageRepair))
+    cache_->give_up(Saving::kHoles, bytes, now);
 }
 
 void Tuner::skip_until_it_fits(Instant now, const ReadLoad& reads) {
@@ -382,7 +386,9 @@ void Tuner::skip_until_it_fits(Instant now, const ReadLoad& reads) {
 std::size_t Tuner::reception_bytes() const {
   std::size_t words = 0;
   for (const auto& [field, parts] : words_parts_) words += parts.memory_bytes();
-  return words + receiver_.memory_bytes() + reports_.own_bytes() + deferred_.memory_bytes() +
+  // The cache counts every chunk.
+  const std::size_t in_cache = cache_ ? chunks_->pinned_bytes() : 0;
+  return words + receiver_.memory_bytes() - in_cache + reports_.own_bytes() + deferred_.memory_bytes() +
          early_.memory_bytes() + next_schema_.memory_bytes();
 }
 

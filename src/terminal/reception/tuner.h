@@ -156,10 +156,11 @@ class Tuner {
   TerminalClock& clock_ = feed_.clock();
   std::size_t share_ = settings_.cache_bytes;
   TunerListener& listener_;
+  std::shared_ptr<repair::ChunkPool> chunks_ = std::make_shared<repair::ChunkPool>(settings_.cache_bytes);
   repair::AirReceiver receiver_;
   repair::AirReceiver::OnBlock on_block_;
   repair::AirReceiver::OnRow on_row_;
-  Bytes recalled_;
+
   wire::BeaconFrame beacon_;
   Duration transit_{};
   Duration beacon_interval_{};
@@ -174,6 +175,7 @@ class Tuner {
   Instant last_report_;      ///< When the latest version came.
   Instant last_datagram_;
   bool has_new_datagram_ = false;  ///< Since the last advance().
+  bool is_whole_ = false;          ///< It then had every page, and neither a gap nor a snapshot.
   std::optional<Instant> newer_coding_;
   Instant passed_at_;
   std::size_t passed_bytes_ = 0;

@@ -56,7 +56,7 @@ void RowReader::take_manifest(Epoch epoch, Reader body, std::vector<AirUse>& use
   }
   constexpr std::size_t kRoom = 16'000'000;
   for (std::size_t stream = 0; stream < kStreams; ++stream)
-    streams_[stream].follow(windows[stream], ends[stream], {.copies = kRoom, .running = kRoom}, nullptr);
+    streams_[stream].follow(windows[stream], ends[stream], {.window = kRoom, .running = kRoom});
   for (const Id& id : ids) {
     if (const auto early = waiting_.extract(id)) use(id, early.mapped(), uses);
   }
@@ -72,8 +72,7 @@ void RowReader::use(Id id, ByteView row, std::vector<AirUse>& uses) {
   const Expected expected = expected_.at(id);
   if (wire::short_digest_of(row) != expected.digest) return;
   expected_.erase(id);
-  const repair::RecallPage no_cache;
-  const repair::FrameSink sink{[&](ByteView frame) { read_frames(3, frame, uses); }, no_cache};
+  const repair::FrameSink sink = [&](ByteView frame) { read_frames(3, frame, uses); };
   if (expected.sum) return streams_[expected.stream].take_sum(*expected.sum, row, expected.checks, sink);
   streams_[expected.stream].take_row(expected.row, row, sink);
 }
