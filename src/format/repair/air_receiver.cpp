@@ -63,9 +63,7 @@ void AirReceiver::receive(ByteView datagram, Instant arrival, const OnBlock& on_
     flush(on_block, on_row);
     may_hold = false;
   }
-  if (claimed && claimed->id.flow == Flow::kLongSums && claimed->channel == channel_ && may_hold &&
-      held_.empty())
-    return;
+  if (claimed && claimed->channel == channel_ && is_spare_sum(claimed->id.flow, may_hold)) return;
   if (claimed && claimed->id.flow == Flow::kBulk && claimed->channel == channel_ &&
       bulk_.take({claimed->id, claimed->body}, arrival, on_block))
     return;
@@ -82,6 +80,16 @@ void AirReceiver::receive(ByteView datagram, Instant arrival, const OnBlock& on_
                    static_cast<std::uint32_t>(packet->body.size()), arrival});
   Writer(held_bodies_).raw(packet->body);
   if (!may_hold || held_bodies_.size() > most_held_bytes_) flush(on_block, on_row);
+}
+
+bool AirReceiver::passes_over(ByteView enciphered, bool may_hold) {
+  const std::optional<wire::AirPacket> claimed = wire::peek_packet(enciphered);
+  if (!claimed || claimed->channel != channel_) return false;
+  wire::PacketId id = claimed->id;
+  id.flow = static_cast<Flow>(static_cast<std::uint8_t>(id.flow) % wire::kEncipheredFlag);
+  if (id.flow == Flow::kBulk ? !bulk_.passes_over(id) : !is_spare_sum(id.flow, may_hold)) return false;
+  ++counters_.datagrams;
+  return true;
 }
 
 void AirReceiver::flush(const OnBlock& on_block, const OnRow& on_row) {

@@ -24,6 +24,8 @@ class AirReceiver {
   void receive(ByteView datagram, Instant arrival, const OnBlock& on_block, const OnRow& on_row = nullptr,
                bool may_hold = false);
   void flush(const OnBlock& on_block, const OnRow& on_row = nullptr);
+  /// Says whether the header of an enciphered datagram shows that it is of no use, and if so counts it.
+  bool passes_over(ByteView enciphered, bool may_hold);
 
   /// Gives up blocks that can no longer complete.
   void expire(Instant now);
@@ -53,6 +55,9 @@ class AirReceiver {
     Instant arrival;
   };
 
+  [[nodiscard]] bool is_spare_sum(wire::Flow flow, bool may_hold) const {
+    return flow == wire::Flow::kLongSums && may_hold && held_.empty();
+  }
   /// The packet, if it is sound and of this channel.
   std::optional<wire::AirPacket> read(ByteView datagram);
   /// Whether it is a seal that may retire the present key.

@@ -139,6 +139,10 @@ bool BulkReceiver::take(const wire::RowPacket& packet, Instant arrival, const On
       [&](const Role& role, const wire::RowPacket& vouched) { use(role, vouched, arrival, on_block); });
 }
 
+bool BulkReceiver::passes_over(wire::PacketId id) {
+  return vouchers_.passes_over(id, [this](const Role& role) { return is_of_use(role); });
+}
+
 bool BulkReceiver::is_of_use(const Role& role) {
   if (std::holds_alternative<WholeFrame>(role.content)) return true;
   const auto stream = streams_.find(role.stream);

@@ -47,7 +47,9 @@ class BulkReceiver {
   void take_manifest(const wire::Block& block, const OnBlock& on_block);
   /// Says whether it is done with the packet: it had its digest, or is of no use. Any other may be damaged.
   bool take(const wire::RowPacket& packet, Instant arrival, const OnBlock& on_block);
-  /// Has such a packet wait for its manifest, unless that has come.
+  /// Says whether it is done with the packet of that number, whatever its bytes are.
+  bool passes_over(wire::PacketId id);
+  /// Has a packet that it is not done with wait for its manifest, unless that has come.
   void keep(const wire::RowPacket& packet, Instant arrival) { vouchers_.keep(packet, arrival); }
 
   /// Gives up on lost rows until it takes at most `bytes`.

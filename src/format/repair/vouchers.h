@@ -50,16 +50,19 @@ class Vouchers {
   /// false.
   template <typename Wanted, typename Use>
   bool redeem(const wire::RowPacket& packet, const Wanted& wanted, const Use& use) {
-    Run* run = run_of(packet.id);
-    if (run == nullptr) return false;
-    const std::size_t place = packet.id.number - run->first.number;
-    const auto voucher = run->first_from(place);
-    if (voucher == run->vouchers.end() || voucher->place != place || voucher->used) return true;
-    const bool is_wanted = wanted(voucher->role);
-    if (is_wanted && wire::short_digest_of(packet.row) != voucher->digest) return false;
+    const std::optional<Voucher*> found = find_wanted(packet.id, wanted);
+    if (!found) return false;
+    Voucher* voucher = *found;
+    if (voucher == nullptr) return true;
+    if (wire::short_digest_of(packet.row) != voucher->digest) return false;
     voucher->used = true;
-    if (is_wanted) use(voucher->role, packet);
+    use(voucher->role, packet);
     return true;
+  }
+  /// Says whether redeem() would be done with a packet without looking at its bytes.
+  template <typename Wanted>
+  bool passes_over(wire::PacketId id, const Wanted& wanted) {
+    return find_wanted(id, wanted) == std::optional<Voucher*>(nullptr);
   }
 
   /// Has a packet wait for its run, unless that is known.
@@ -123,6 +126,18 @@ class Vouchers {
     Bytes row;
     Instant arrival;
   };
+
+  /// Nothing if its run is not known, and null if it has come before or is not wanted.
+  template <typename Wanted>
+  std::optional<Voucher*> find_wanted(wire::PacketId id, const Wanted& wanted) {
+    Run* run = run_of(id);
+    if (run == nullptr) return std::nullopt;
+    const std::size_t place = id.number - run->first.number;
+    const auto voucher = run->first_from(place);
+    if (voucher == run->vouchers.end() || voucher->place != place) return nullptr;
+    voucher->used = voucher->used || !wanted(voucher->role);
+    return voucher->used ? nullptr : &*voucher;
+  }
 
   void compact(Run& run) {
     run_bytes_ -= run.memory_bytes();

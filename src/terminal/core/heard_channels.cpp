@@ -98,6 +98,9 @@ void HeardChannels::receive(ByteView datagram, Instant arrival) {
   if (const std::optional<ChannelIndex> index = wire::channel_of(datagram)) {
     HeardChannel* channel = find(*index);
     if (channel == nullptr && !wire::is_seal_of_keys(datagram)) return;
+    if (channel != nullptr && wire::is_enciphered(datagram) &&
+        channel->tuner().passes_over(datagram, arrival))
+      return;
     const std::optional<ByteView> plain = seat_.open(datagram, arrival);
     if (plain && channel != nullptr) channel->tuner().receive(*plain, arrival);
     return;

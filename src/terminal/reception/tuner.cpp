@@ -102,10 +102,13 @@ void Tuner::receive(ByteView datagram, Instant arrival) {
     // A link that delivers in bunches is silent nearly all the time, and its holes must be given up too.
     for (const Section section : kSections) reports_.stream(section).excuse(silence - kDark);
   }
+  receiver_.receive(datagram, arrival, on_block_, on_row_, may_hold(arrival));
+}
+
+bool Tuner::may_hold(Instant arrival) const {
   // Repair's packets are of no use before their block, and every report counts while a gap is open.
-  const bool may_hold =
-      at_report_[kFirstSection] && !reports_.wants_repair() && arrival - reports_.last_news() < kLongestHold;
-  receiver_.receive(datagram, arrival, on_block_, on_row_, may_hold);
+  return at_report_[kFirstSection] && !reports_.wants_repair() &&
+         arrival - reports_.last_news() < kLongestHold;
 }
 
 void Tuner::take_row(const wire::RowPacket& packet, Instant arrival) {

@@ -43,6 +43,10 @@ class Tuner {
 
   /// A report may wait for flush(), so that one signature check does for a whole drain.
   void receive(ByteView datagram, Instant arrival);
+  /// Says whether it has no use for an enciphered datagram, which then need not be deciphered or received.
+  bool passes_over(ByteView enciphered, Instant arrival) {
+    return receiver_.passes_over(enciphered, may_hold(arrival));
+  }
   void flush() { receiver_.flush(on_block_, on_row_); }
   void set_short_of_time(bool is_short);
   /// Applies the reports up to this version, and from now on holds back later ones, with their pages.
@@ -125,6 +129,7 @@ class Tuner {
     return {channel_, now, cache_ ? cache_->head().version : 0};
   }
   [[nodiscard]] bool is_behind(Section section) const;
+  [[nodiscard]] bool may_hold(Instant arrival) const;
   void take_block(const wire::Block& block);
   void take_row(const wire::RowPacket& packet, Instant arrival);
   void take_frame(const wire::Frame& frame, const wire::Block& block);
