@@ -58,6 +58,11 @@ class BulkDecoder {
 
   /// The most that it pins when nothing is lost.
   [[nodiscard]] std::size_t usual_pinned_bytes() const;
+  /// The most of its pinned bytes that may be room for missing rows, which pages will take once they are
+  /// mended.
+  [[nodiscard]] std::size_t hole_bytes() const {
+    return std::min(rows_.pinned_bytes(), rows_.missing() * rows_.row_bytes());
+  }
   [[nodiscard]] std::size_t running_bytes() const { return running_.memory_bytes(); }
   [[nodiscard]] std::size_t solving_bytes() const;
   [[nodiscard]] std::size_t memory_bytes() const;

@@ -79,7 +79,10 @@ void BulkReceiver::follow_stream(const wire::ManifestFrame::Stream& stream, std:
   const std::size_t usual = decoder.usual_pinned_bytes() + usual_solving_bytes();
   if (decoder.solving_bytes() <= usual) return;
   decoder.drop_given_up();
-  decoder.give_up_beyond(usual + (decoder.is_overwhelmed() ? 0 : memory_.cache_bytes / kSolvingDivisor));
+  // The first class of a burst to be solved opens the chunks for all the others.
+  const std::size_t most = memory_.cache_bytes / kSolvingDivisor;
+  decoder.give_up_beyond(usual +
+                         (decoder.is_overwhelmed() ? 0 : most + std::min(decoder.hole_bytes(), most)));
 }
 
 void BulkReceiver::take_manifest(const wire::Block& block, const OnBlock& on_block) {

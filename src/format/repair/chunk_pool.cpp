@@ -14,8 +14,9 @@ static_assert(ChunkPool::kCache == wire::kMostBulkStreams);
 
 /// An empty pool keeps the lists for this many chunks, which is twice what the least cache holds.
 constexpr std::size_t kMostIdleChunks = 512;
-/// A chunk is sparse if this part of it is unclaimed. Among rows, as much again may be the frames' headings.
-constexpr std::size_t kSparseDivisor = 32;
+/// By its content: a chunk is sparse if this part of it is unclaimed. Rows have their frames' headings too,
+/// and freeing those of the window spoils the sums that take them.
+constexpr std::array<std::size_t, 3> kSparseDivisors{32, 16, 4};
 
 }  // namespace
 
@@ -25,7 +26,7 @@ ChunkPool::ChunkPool(std::size_t cache_bytes)
 
 std::size_t ChunkPool::spare_in(const Chunk& chunk) const {
   const std::size_t spare = chunk.serial == 0 ? 0 : chunk_bytes() - chunk.claimed;
-  const std::size_t usual = chunk_bytes() / kSparseDivisor * (chunk.has_rows ? 2 : 1);
+  const std::size_t usual = chunk_bytes() / kSparseDivisors[static_cast<std::size_t>(chunk.content)];
   return chunk.holder != kNobody || spare > usual ? spare : 0;
 }
 
@@ -62,7 +63,7 @@ ChunkPool::Ticket ChunkPool::open(Holder holder) {
       .bytes = std::make_unique_for_overwrite<std::uint8_t[]>(chunk_bytes()),  // NOLINT(*-c-arrays)
       .serial = last_serial_,
       .holder = holder,
-      .has_rows = holder != kCache};
+      .content = holder == kCache ? Content::kPages : Content::kRowsInWindow};
   spare_[holder] += chunk_bytes();
   return {index, last_serial_};
 }
@@ -74,6 +75,13 @@ void ChunkPool::pin(Index index, Holder holder) {
 }
 
 void ChunkPool::unpin(Index index) { update(index, chunks_[index].claimed, kNobody); }
+
+void ChunkPool::retire(Index index) {
+  Chunk& chunk = chunks_[index];
+  spare_[chunk.holder] -= spare_in(chunk);
+  chunk.content = Content::kOldRows;
+  spare_[chunk.holder] += spare_in(chunk);
+}
 
 std::optional<ChunkPool::Location> ChunkPool::claim_offered(ByteView head, ByteView body) {
   const auto& [frame, start] = offer_;

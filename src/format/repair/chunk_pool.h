@@ -43,6 +43,8 @@ class ChunkPool {
   [[nodiscard]] bool is_claimed(Index index) const { return chunks_[index].claimed > 0; }
   void pin(Index index, Holder holder);
   void unpin(Index index);
+  /// Says that no sum will need a chunk's rows any more.
+  void retire(Index index);
   void link(Index index, Index next) { chunks_[index].next = next; }
 
   /// Says that a frame which is being given out lies there, in pinned chunks. An empty one ends the offer.
@@ -79,13 +81,14 @@ class ChunkPool {
 
  private:
   static constexpr Holder kNobody = kCache + 1;
+  enum class Content : std::uint8_t { kPages, kOldRows, kRowsInWindow };
   struct Chunk {
     std::unique_ptr<std::uint8_t[]> bytes;  // NOLINT(*-c-arrays): a vector would clear them
     Index next = 0;
     std::uint32_t serial = 0;  ///< Zero while it is free.
     std::uint16_t claimed = 0;
     Holder holder = kNobody;
-    bool has_rows = false;
+    Content content = Content::kPages;
   };
 
   /// Its part of its holder's count.

@@ -29,6 +29,11 @@ RowLog::RowLog(std::size_t row_bytes, std::uint64_t next_row, std::shared_ptr<Ch
       holder_(holder),
       first_(next_row) {}
 
+RowLog::~RowLog() {
+  unpin_before(end_chunk());
+  retire_before(end_chunk());
+}
+
 inline std::optional<ChunkPool::Index> RowLog::find(std::uint64_t chunk) const {
   if (chunk - first_chunk_ >= tickets_.size()) return std::nullopt;
   const ChunkPool::Ticket ticket = tickets_[chunk - first_chunk_];
@@ -126,6 +131,7 @@ void RowLog::advance(std::uint64_t first, std::uint64_t window_start, std::uint6
   }
   const std::uint64_t needed = chunk_of(first_ * width_);
   unpin_before(needed);
+  retire_before(std::max(needed, chunk_of(window_start * width_)));
   window_start_ = window_start;
   sweep();
   for (; !tickets_.empty() && (first_chunk_ < needed || !pool_->has(tickets_.front())); ++first_chunk_)
@@ -147,6 +153,7 @@ ChunkPool::Index RowLog::pin(std::uint64_t chunk) {
   for (auto [row, last] = rows_in(chunk); row < last; ++row) {
     if (has_come(row)) rows_[row - first_].check = kGone;
   }
+  retired_ = std::min(retired_, chunk);
   if (tickets_.empty()) first_chunk_ = chunk;
   for (; first_chunk_ > chunk; --first_chunk_) tickets_.emplace_front();
   if (chunk >= end_chunk()) tickets_.resize(chunk + 1 - first_chunk_);
@@ -157,6 +164,12 @@ void RowLog::unpin_before(std::uint64_t chunk) {
   for (pinned_from_ = std::max(pinned_from_, first_chunk_); pinned_from_ < std::min(chunk, end_chunk());
        ++pinned_from_) {
     if (const std::optional<ChunkPool::Index> index = find(pinned_from_)) pool_->unpin(*index);
+  }
+}
+
+void RowLog::retire_before(std::uint64_t chunk) {
+  for (retired_ = std::max(retired_, first_chunk_); retired_ < std::min(chunk, end_chunk()); ++retired_) {
+    if (const std::optional<ChunkPool::Index> index = find(retired_)) pool_->retire(*index);
   }
 }
 
@@ -174,12 +187,15 @@ void RowLog::sweep() {
 }
 
 void RowLog::let_go_before(std::uint64_t row) {
-  unpin_before(chunk_of(std::min(row, arriving_from()) * width_));
+  const std::uint64_t chunk = chunk_of(std::min(row, arriving_from()) * width_);
+  unpin_before(chunk);
+  retire_before(chunk);
 }
 
 void RowLog::forget_the_past() {
   const std::uint64_t from = arriving_from();
   unpin_before(from == after_newest_ ? end_chunk() : chunk_of(from * width_));
+  retire_before(end_chunk());
   scratch_ = Bytes();
 }
 

@@ -30,7 +30,7 @@ class RowLog {
          ChunkPool::Holder holder = 0);
   RowLog(const RowLog&) = delete;
   RowLog& operator=(const RowLog&) = delete;
-  ~RowLog() { unpin_before(end_chunk()); }
+  ~RowLog();
 
   [[nodiscard]] bool is_in_cache() const { return is_in_cache_; }
   [[nodiscard]] std::size_t row_bytes() const { return width_ + sizeof(wire::FirstFrame); }
@@ -111,6 +111,7 @@ class RowLog {
   /// Opens it if need be.
   ChunkPool::Index pin(std::uint64_t chunk);
   void unpin_before(std::uint64_t chunk);
+  void retire_before(std::uint64_t chunk);
   void unpin_if_spent(std::uint64_t chunk);
   /// Looks at the chunks that are no longer among the newest.
   void sweep();
@@ -140,6 +141,7 @@ class RowLog {
   std::uint64_t first_chunk_ = 0;
   std::deque<ChunkPool::Ticket> tickets_;
   std::uint64_t pinned_from_ = 0;  ///< No earlier chunk is pinned.
+  std::uint64_t retired_ = 0;      ///< No earlier one is in the window.
   std::uint64_t swept_ = 0;        ///< An earlier one is pinned only for its unspent bytes.
 
   std::uint64_t counted_from_ = 0;

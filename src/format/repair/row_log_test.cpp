@@ -89,6 +89,14 @@ TEST_F(LoggedRows, ALateRowCompletesNoFrameWhoseChunkWasFreed) {
   EXPECT_TRUE(given.empty());
 }
 
+TEST_F(LoggedRows, AreNotWorthCompactingForOnePageUntilTheyLeaveTheWindow) {
+  hear(0, kRows);
+  cache.drop(8);
+  EXPECT_EQ(cache.chunks()->wasted_bytes(), 0);
+  log.advance(0, 50, kRows);
+  EXPECT_GT(cache.chunks()->wasted_bytes(), 200);
+}
+
 TEST_F(LoggedRows, CountWhatIsLostUntilItComes) {
   hear(0, 36);
   hear(37, kRows);
