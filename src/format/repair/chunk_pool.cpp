@@ -12,8 +12,8 @@ namespace {
 
 static_assert(ChunkPool::kCache == wire::kMostBulkStreams);
 
-/// An empty pool keeps the lists for this many chunks, which is twice what the least cache holds.
-constexpr std::size_t kMostIdleChunks = 512;
+/// A pool that is nearly empty keeps the lists for this many chunks, which is what the least cache holds.
+constexpr std::size_t kMostIdleChunks = 256;
 /// By its content: a chunk is sparse if this part of it is unclaimed. Rows have their frames' headings too,
 /// and freeing those of the window spoils the sums that take them.
 constexpr std::array<std::size_t, 3> kSparseDivisors{32, 16, 4};
@@ -43,11 +43,16 @@ void ChunkPool::update(Index index, std::size_t claimed, Holder holder) {
   }
   chunk = {};
   free_.push_back(index);
+  std::ranges::push_heap(free_, std::greater());
   // After a burst of pages, the lists alone could take the room that a small cache needs for its reads.
-  if (free_.size() == chunks_.size() && chunks_.size() > kMostIdleChunks) {
-    chunks_ = std::vector<Chunk>();
-    free_ = std::vector<Index>();
-  }
+  if (chunks_.capacity() <= kMostIdleChunks || chunks_.size() - free_.size() > kMostIdleChunks / 4 ||
+      chunks_.back().serial != 0)
+    return;
+  while (!chunks_.empty() && chunks_.back().serial == 0) chunks_.pop_back();
+  std::erase_if(free_, [this](Index each) { return each >= chunks_.size(); });
+  std::ranges::make_heap(free_, std::greater());
+  chunks_.shrink_to_fit();
+  free_.shrink_to_fit();
 }
 
 ChunkPool::Ticket ChunkPool::open(Holder holder) {
@@ -56,6 +61,8 @@ ChunkPool::Ticket ChunkPool::open(Holder holder) {
     free_.push_back(static_cast<Index>(chunks_.size()));
     chunks_.emplace_back();
   }
+  // The lowest goes first, so that the lists can shrink.
+  std::ranges::pop_heap(free_, std::greater());
   const Index index = free_.back();
   free_.pop_back();
   last_serial_ = std::max(last_serial_ + 1, 1U);
