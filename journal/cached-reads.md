@@ -48,7 +48,7 @@ The ring of prices holds 270 reports of 500 ids, and searching it was four fifth
 | A bit for each slot that has changed | Not built. It takes 320 KB, and any read of many keys would still search every report. |
 | A bit for each page in each report | Not built. It is larger than an exact index, and no help to many keys. |
 | Decoding ids with vector instructions | Not built. It would save under a tenth of a read of 500, and a third of a read of one. |
-| **An exact index of each run of 16 reports, made at its fourth search** | Replayed, one key fell from 167 µs to 32 in a loop, and from 320 to 179 after a pause. 500 keys gained nothing that could be measured. |
+| **An exact index of each run of 16 reports, made at its fourth search** | Replayed, one key fell from 167 µs to 32 in a loop, and from 320 to 179 after a pause. 500 keys gained nothing that could be measured, so only reads of up to 128 use it or make it. |
 
 The index has two bytes for each change, and only says which reports to pass over. It may take a 128th of the cache, and nothing while a market that should fit is losing pages.
 A terminal that reads less than four times in a turn of the prices never makes one. The other section has none, since its search is a seventh of a read and its index would take 1 MB.

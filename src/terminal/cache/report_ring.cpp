@@ -19,6 +19,8 @@ constexpr std::size_t kReportsInTask = 64;
 /// A report is seldom in the processor's cache. Its ids come first, and take about this part of it.
 constexpr std::size_t kIdsDivisor = 4;
 constexpr std::size_t kReportsFetchedAhead = 3;
+/// For more records, asking the index takes as long as a search that threads share.
+constexpr std::size_t kMostIdsForIndex = 128;
 
 /// Visits the pieces that `groups` cares for.
 template <typename Visit>
@@ -167,7 +169,8 @@ void ReportRing::each_edit(const EditQuery& query,
 }
 
 ReportIndex::Versions ReportRing::versions_naming(Version first, std::span<const RecordId> ids) const {
-  if (ids.empty() || first <= start() || first + ReportIndex::kVersionsInRun - 1 > head())
+  if (ids.empty() || ids.size() > kMostIdsForIndex || first <= start() ||
+      first + ReportIndex::kVersionsInRun - 1 > head())
     return ReportIndex::kEveryVersion;
   return index_.search(first, ids, [this](Version version, std::vector<RecordId>& named) {
     static const IdFilter kAll = IdFilter::of_all();
