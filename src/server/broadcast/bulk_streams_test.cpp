@@ -244,11 +244,12 @@ TEST_F(Bulk, AReceiverThatIsShortOfTimeLeavesABurstUntilItHasTime) {
   send(12s);
   receiver.set_short_of_time(true);
   send(300ms, 1);
-  send(6s);
+  send(3s);
   EXPECT_LT(receiver.counters().rows_recovered, rate / 100);
   receiver.set_short_of_time(false);
-  send(9s);
+  send(3s);
   EXPECT_GT(receiver.counters().rows_recovered, rate / 10);
+  send(9s);
   EXPECT_EQ(missing(), 0);
 }
 
