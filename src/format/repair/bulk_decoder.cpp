@@ -103,7 +103,8 @@ bool BulkDecoder::choose_pins(std::uint64_t passed, std::uint64_t end, const Dec
 
 std::size_t BulkDecoder::usual_pinned_bytes() const {
   if (pins_window_) return window_bytes() * 3 / 2;
-  return pins_short_rows_ ? (short_rows() + kOvertakingRows) * rows_.row_bytes() : 0;
+  // Short sums mend nothing in such loss, and what it spoils would fill their room.
+  return pins_short_rows_ && !is_overwhelmed() ? (short_rows() + kOvertakingRows) * rows_.row_bytes() : 0;
 }
 
 bool BulkDecoder::is_overwhelmed() const {

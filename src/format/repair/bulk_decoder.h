@@ -56,7 +56,7 @@ class BulkDecoder {
   void forget_the_past();
   void drop_arriving_frame() { rows_.drop_arriving_frame(); }
 
-  /// The most that it pins when nothing is lost.
+  /// What it may pin for sums, besides the rows around its holes.
   [[nodiscard]] std::size_t usual_pinned_bytes() const;
   /// The most of its pinned bytes that may be room for missing rows, which pages will take once they are
   /// mended.
