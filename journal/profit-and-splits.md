@@ -20,6 +20,17 @@ holdings, since that took a `POST`. The options below were reasoned, and only th
 | Does an empty file mean the saved one? | No, that takes an option. | It would value old holdings for a download that was cut to nothing. |
 | A stale terminal | A `GET` fails at once. | Waiting for the usual minute, in which the sheet shows its old numbers. |
 
+## What it costs
+
+These are the median and the worst of five `GET`s of a saved portfolio as CSV, in milliseconds, on a cached feed of 60,000 records with a previous close and one identifier.
+The server, the daemon and the client shared three cores of a busy machine. The other interfaces were not timed.
+
+| Holdings | Keys | Keys and costs | Undeclared symbols and costs |
+|---|---|---|---|
+| 10 | 1.5, 1.9 | 1.5, 1.6 | 5.9, 6.5 |
+| 500 | 4.3, 6.9 | 7.4, 8.4 | 15.0, 16.6 |
+| 50,000 | 842, 969 | 1,021, 1,072 | 1,530, 1,547 |
+
 ## What is left
 
 Cost and gain convert at the present rate, so they leave out what the currency has gained. The day's change assumes that each line was held all day.

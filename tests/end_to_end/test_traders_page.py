@@ -10,6 +10,7 @@ import resource
 import signal
 
 import pytest
+from selenium.common.exceptions import ElementNotInteractableException
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.select import Select
@@ -33,6 +34,11 @@ class Page:
         file = self.folder / (name or f"{selector[1:]}.csv")
         file.write_text(text)
         self.find(selector).send_keys(str(file))
+
+    def click_if_shown(self, selector):
+        with contextlib.suppress(ElementNotInteractableException):
+            self.find(selector).click()
+            return True
 
     def run(self, script):
         return self.browser.execute_script(script)
@@ -570,7 +576,7 @@ def test_a_large_portfolio_is_sorted_searched_and_kept(page, feed, daemon, tmp_p
     ]
     page.choose("#holdings", "\n".join(["symbol,quantity", *lines]))
     assert "'BBB 21 JUN 24 190 C': skip" in page.wait_for("1998 of 1999")
-    page.find("#reading").click()
+    wait_until(lambda: page.click_if_shown("#reading"), "the panel, which a stale moment hides")
     wait_until(lambda: page.symbols()[:1] == ["K0700"], "the largest position")
     page.wait_for("−6,302,250,000.00 USD")
     assert page.run(CUT_OFF) == []
