@@ -10,6 +10,11 @@ inline namespace record {
 
 namespace {
 
+std::uint8_t* put_text(std::uint8_t* out, const std::string& text) {
+  std::memcpy(out, text.data(), text.size());  // NOLINT(bugprone-not-null-terminated-result): it has a size
+  return out + text.size();
+}
+
 /// Needs room for a whole word after a number's size.
 std::uint8_t* put_packed_value(std::uint8_t* out, const Value& value) {
   if (const auto* number = std::get_if<std::int64_t>(&value)) {
@@ -20,9 +25,7 @@ std::uint8_t* put_packed_value(std::uint8_t* out, const Value& value) {
     return out + size;
   }
   const auto* text = std::get_if<std::string>(&value);
-  return text == nullptr
-             ? put_varint(out, 0)
-             : std::ranges::copy(as_bytes(*text), put_varint(out, text->size() + kPackedText)).out;
+  return text == nullptr ? put_varint(out, 0) : put_text(put_varint(out, text->size() + kPackedText), *text);
 }
 
 }  // namespace
@@ -87,7 +90,7 @@ void CommandList::push_back(const Command& command) {
                 3 * FieldTally::kWeightOfPart * command.fields.size());
   std::uint8_t* out = put_varint(put_varint(&bytes_[begin], code), command.key.size());
   const auto key_at = static_cast<std::size_t>(out - bytes_.data());
-  out = put_varint(std::ranges::copy(as_bytes(command.key), out).out, command.fields.size());
+  out = put_varint(put_text(out, command.key), command.fields.size());
   for (const auto& [field, value] : command.fields) out = put_packed_value(put_varint(out, field), value);
   bytes_.resize(static_cast<std::size_t>(out - bytes_.data()));
   add_heading(code, key_at, command.key.size(), fields);

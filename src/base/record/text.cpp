@@ -4,6 +4,7 @@
 
 #include <array>
 #include <bit>
+#include <cstring>
 
 #include "base/record/basics.h"
 
@@ -39,6 +40,10 @@ std::size_t wide_character_size(std::string_view text) {
 }  // namespace
 
 bool is_utf8(std::string_view text) {
+  for (std::uint64_t eight = 0; text.size() >= sizeof eight; text.remove_prefix(sizeof eight)) {
+    std::memcpy(&eight, text.data(), sizeof eight);
+    if ((eight & 0x8080'8080'8080'8080U) != 0) break;
+  }
   while (!text.empty()) {
     const std::size_t size = static_cast<unsigned char>(text.front()) < 0x80 ? 1 : wide_character_size(text);
     if (size == 0) return false;

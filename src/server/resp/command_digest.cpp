@@ -15,9 +15,20 @@ bool touches_no_record(const CommandSpec& spec) {
   return spec.role == kTransaction || spec.role == kLocal || spec.verb == Verb::kBatch;
 }
 
+/// Words sort as these do, unless they begin alike.
+std::uint32_t lead_of(std::string_view word) {
+  std::uint32_t lead = 0;
+  if (word.size() >= sizeof lead) {
+    std::memcpy(&lead, word.data(), sizeof lead);
+    return __builtin_bswap32(lead);
+  }
+  for (std::size_t at = 0; at < word.size(); ++at) lead |= std::uint32_t{as_bytes(word)[at]} << (24 - 8 * at);
+  return lead;
+}
+
 }  // namespace
 
-void CommandDigest::add(Words words) {
+[[gnu::flatten]] void CommandDigest::add(Words words) {
   const CommandSpec* spec = spec_named(words[0]);
   if (spec != nullptr && touches_no_record(*spec)) return;
   hash_ += words.size();
@@ -36,16 +47,14 @@ void CommandDigest::add_word(std::string_view word) {
 
 void CommandDigest::add_by_field(Words pairs) {
   // Of two values for one field the later counts, so those keep their order.
-  const auto is_before = [&](std::size_t one, std::size_t other) {
-    const std::string_view left = pairs[one];
-    const std::string_view right = pairs[other];
-    if (!left.empty() && !right.empty() && left[0] != right[0]) return as_bytes(left)[0] < as_bytes(right)[0];
-    return std::pair(left, one) < std::pair(right, other);
+  const auto is_before = [&](const Place& one, const Place& other) {
+    if (one.first != other.first) return one.first < other.first;
+    return std::pair(pairs[one.second], one.second) < std::pair(pairs[other.second], other.second);
   };
-  order_.clear();
-  for (std::size_t at = 0; at < pairs.size(); at += 2) order_.push_back(at);
+  order_.resize(pairs.size() / 2);
+  for (std::uint32_t at = 0; at < pairs.size(); at += 2) order_[at / 2] = {lead_of(pairs[at]), at};
   std::ranges::sort(order_, is_before);
-  for (const std::size_t at : order_) {
+  for (const auto& [lead, at] : order_) {
     add_word(pairs[at]);
     add_word(pairs[at + 1]);
   }

@@ -14,12 +14,14 @@ class CommandDigest {
   [[nodiscard]] BatchDigest value() const { return hash_ == 0 ? 1 : hash_; }
 
  private:
+  using Place = std::pair<std::uint32_t, std::uint32_t>;  ///< How a field's name begins, and where it is.
+
   void add_word(std::string_view word);
   /// A client that keeps a record's fields in a hash map may give them in another order at each try.
   void add_by_field(Words pairs);
 
   std::uint64_t hash_ = 0;
-  std::vector<std::size_t> order_;  ///< Only kept for its memory.
+  std::vector<Place> order_;  ///< Only kept for its memory.
 };
 
 }  // namespace kestrel::resp

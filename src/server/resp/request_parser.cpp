@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <charconv>
+#include <cstring>
 #include <optional>
+#include <utility>
 
 #include "base/record/text.h"
 #include "server/resp/inline_command.h"
@@ -38,14 +40,15 @@ std::optional<std::size_t> read_length(std::string_view text, std::size_t& at, c
   return length;
 }
 
-/// The same for a bulk string's line with one or two digits. None for anything else.
-std::optional<std::size_t> read_short_length(std::string_view text, std::size_t& at) {
-  if (text.size() - at < std::string_view("$12\r\n").size()) return std::nullopt;
+bool ends_line(const char* two) { return std::memcmp(two, "\r\n", 2) == 0; }
+
+/// The same for a bulk string's line with one or two digits. For anything else it does not move.
+std::size_t read_short_length(std::string_view text, std::size_t& at) {
+  if (text.size() - at < std::string_view("$12\r\n").size()) return 0;
   const auto first = static_cast<std::size_t>(text[at + 1] - '0');
   const auto second = static_cast<std::size_t>(text[at + 2] - '0');
   const std::size_t more = second < 10 ? 1 : 0;
-  if (text[at] != '$' || first >= 10 || text[at + 2 + more] != '\r' || text[at + 3 + more] != '\n')
-    return std::nullopt;
+  if (text[at] != '$' || first >= 10 || !ends_line(&text[at + 2 + more])) return 0;
   at += 4 + more;
   return first + more * (9 * first + second);
 }
@@ -95,18 +98,31 @@ bool RequestParser::read_array(std::size_t most_bytes) {
     }
     announced_ = *count;
   }
-  while (places_.size() < announced_) {
-    std::size_t at = scanned_;
-    std::optional<std::size_t> size = read_short_length(text, at);
-    if (!size) size = read_length(text, at, '$');
-    if (!size) return false;
-    const std::size_t end = at + *size + 2;
+  std::size_t scanned = scanned_;
+  std::size_t missing = announced_ - places_.size();
+  for (; missing > 0; --missing) {
+    std::size_t at = scanned;
+    std::size_t size = read_short_length(text, at);
+    if (at == scanned) [[unlikely]] {
+      std::size_t after = at;
+      const std::optional<std::size_t> length = read_length(text, after, '$');
+      if (!length) break;
+      std::tie(at, size) = std::pair(after, *length);
+    }
+    const std::size_t end = at + size + 2;
     if (end > most_bytes) refuse_size(most_bytes);
-    if (end > text.size()) return false;
-    if (text[end - 2] != '\r' || text[end - 1] != '\n') throw FormatError("a bulk string must end in CRLF");
-    places_.emplace_back(at, *size);
-    scanned_ = end;
+    if (end > text.size()) break;
+    if (!ends_line(&text[end - 2])) throw FormatError("a bulk string must end in CRLF");
+    words_.emplace_back(&text[at], size);
+    scanned = end;
   }
+  scanned_ = scanned;
+  if (missing == 0 && places_.empty()) [[likely]]
+    return true;
+  // The buffer may move before the rest comes.
+  for (const std::string_view word : words_) places_.emplace_back(word.data() - text.data(), word.size());
+  words_.clear();
+  if (missing > 0) return false;
   for (const auto& [at, size] : places_) words_.push_back(text.substr(at, size));
   places_.clear();
   return true;

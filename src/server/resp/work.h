@@ -56,9 +56,8 @@ class Forbidden : public CodedError {
 
 /// Adds a read or a write. Throws InputError, after which the work is not to be submitted.
 void add_command(Work& work, const CommandSpec& spec, Words words, const PublisherAccount& account);
-/// Fields tend to be named in the schema's order, so the search starts after the last one found. Throws
-/// UnknownField.
-FieldIndex field_named(const Schema& schema, std::string_view name, std::size_t previous = kKeyField);
+/// Throws UnknownField.
+FieldIndex field_named(const Schema& schema, std::string_view name);
 void add_spelled_reply(Work& work, std::string spelled);
 
 /// The error for a request that may succeed later. Client libraries resend plain writes by themselves and

@@ -15,9 +15,8 @@ namespace {
 
 void add_values(Command& command, const Schema& schema, Words pairs) {
   command.fields.reserve(pairs.size() / 2);
-  FieldIndex index = kKeyField;
   for (; !pairs.empty(); pairs = pairs.subspan(2)) {
-    index = field_named(schema, pairs[0], index);
+    const FieldIndex index = field_named(schema, pairs[0]);
     if (index != kKeyField) {
       command.fields.emplace_back(index, parse_published_value(schema, index, pairs[1]));
     } else if (pairs[1] != command.key) {
@@ -131,13 +130,19 @@ Effect effect_of(const CommandSpec& spec) {
   return spec.role == CommandSpec::Role::kWrite ? Effect::kPlain : Effect::kNone;
 }
 
-FieldIndex field_named(const Schema& schema, std::string_view name, std::size_t previous) {
-  for (std::size_t index = previous + 1; index < schema.fields.size(); ++index) {
-    if (schema.fields[index].name == name) return static_cast<FieldIndex>(index);
-  }
+FieldIndex field_named(const Schema& schema, std::string_view name) {
+  // Where a name of that look was last found, in whatever schema.
+  thread_local std::array<FieldIndex, 4096> hints{};
+  const ByteView letters = as_bytes(name);
+  const std::size_t look =
+      name.empty()
+          ? 0
+          : ((letters.front() * 31U + letters[name.size() / 2]) * 31U + letters.back()) * 31U + name.size();
+  FieldIndex& hint = hints[look % hints.size()];
+  if (hint < schema.fields.size() && schema.fields[hint].name == name) return hint;
   const std::optional<FieldIndex> index = schema.find(name);
   if (!index) throw UnknownField(fmt::format("unknown field {}: KESTREL.SCHEMA lists them", in_quotes(name)));
-  return *index;
+  return hint = *index;
 }
 
 void add_command(Work& work, const CommandSpec& spec, Words words, const PublisherAccount& account) {
