@@ -1,7 +1,6 @@
 // A broadcaster that goes on committing, while none of its reports reaches the air.
 #include <gtest/gtest.h>
 
-#include "expected_failure.h"
 #include "lab/simulate/noisy_feed.h"
 
 namespace kestrel::lab::simulate {
@@ -26,8 +25,7 @@ TEST(MuteBroadcaster, KeepsTheAirIfEveryServerIsAsOverloaded) {
   const std::uint64_t before = feed.exchange.takeovers();
   for (Troubles& machine : feed.exchange.cluster().machines) machine.work = 310ms;
   feed.run(8s);
-  expect_failure("no fault",
-                 [&] { EXPECT_EQ(feed.exchange.takeovers(), before) << "a takeover with no fault"; });
+  EXPECT_EQ(feed.exchange.takeovers(), before);
 }
 
 // Between two such versions it sends for a moment, so each lease is renewed only after it has run out.

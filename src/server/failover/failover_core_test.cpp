@@ -96,6 +96,45 @@ TEST_F(FailoverCoreTest, NeitherClaimsNorAppendsWhileALaterVersionHasBeenHeard) 
   EXPECT_TRUE(effects.stand_down && !effects.append);
 }
 
+/// It has broadcast for a while, and monitors beside it have heard each report at once.
+class HeardBroadcaster : public FailoverCoreTest {
+ protected:
+  void SetUp() override {
+    take_over();
+    ASSERT_EQ(successor_within(1s, true, true), "");
+  }
+
+  std::string successor_within(Duration span, bool sends, bool is_heard) {
+    for (const Instant end = now + span; now < end;) {
+      if (sends) seen.sent = ByChannel<Version>{version};
+      if (is_heard) seen.watermarks[0].heard = seen.self.newest_heard[0] = version;
+      if (const Append entry = next_entry(); !entry.successor.empty()) return entry.successor;
+      core.append_ended(LogResult::kCommitted, 100, now, now + 1ms);
+      apply(2, "b");
+    }
+    return "";
+  }
+};
+
+TEST_F(HeardBroadcaster, HandsOverAtOnceIfReportsThatLeftOnTimeGoUnheard) {
+  EXPECT_EQ(successor_within(500ms, true, false), "c");
+}
+
+TEST_F(HeardBroadcaster, KeepsTheAirIfItsReportsAreUnheardOnlyBecauseTheyLeftLate) {
+  EXPECT_EQ(successor_within(1s, false, false), "");
+  EXPECT_EQ(successor_within(100ms, true, false), "");
+  EXPECT_EQ(successor_within(1s, true, true), "");
+}
+
+TEST_F(HeardBroadcaster, HandsOverWellWithinTheDeadlineIfItMakesNoMorePackets) {
+  EXPECT_EQ(successor_within(4s, false, false), "c");
+}
+
+TEST_F(HeardBroadcaster, ThenPassesOverAServerThatIsAsOverloaded) {
+  seen.self.apply_time = seen.peers[1].apply_time = 200ms;
+  EXPECT_EQ(successor_within(4s, false, false), "a");
+}
+
 TEST_F(FailoverCoreTest, TrimsNothingWhileAServerCatchesUp) {
   take_over();
   seen.checkpointed = version;

@@ -37,6 +37,7 @@ struct ServerView {
   Duration monitor_lag{};  ///< As of that heartbeat.
   bool at_another_site = false;
   Survey survey;
+  Duration apply_time{};  ///< Of an entry, lately.
 
   [[nodiscard]] bool may_take_over() const { return ready && survey.has_uplink; }
 };
@@ -55,6 +56,7 @@ struct Observation {
   Duration slowest_interval{};  ///< Between the reports of any one channel.
   Version checkpointed = 0;     ///< Enough servers and sites could go on without the log up to here.
   std::string unsaved;          ///< If not empty, whom the latest versions have long been waiting for.
+  std::optional<ByChannel<Version>> sent;  ///< The broadcaster's reports have left up to these.
 };
 
 /// An entry that has been applied.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "server/etcd_log/replicated_log.h"
+#include "server/sequencer/capacity.h"
 #include "server/sequencer/timing.h"
 
 namespace kestrel::failover {
@@ -30,6 +31,12 @@ constexpr Permille kLossStep = 250;
 
 bool goes_unheard(const LinkHealth& link, Instant now) {
   return link.unheard_for(now) > sequencer::kUnheardLimit;
+}
+
+/// All apply the same entries. Only a version's whole time for that shows overload, since a broadcaster may
+/// be slow for reasons of its own too.
+bool is_as_overloaded(const ServerView& peer, const ServerView& self) {
+  return peer.apply_time > sequencer::kLongestVersion && 3 * peer.apply_time > self.apply_time;
 }
 
 /// On a busy machine the monitors' threads, or their heartbeats, may be what is late. Once the heartbeats
@@ -80,6 +87,8 @@ bool Offers::may_go_to(const std::string& name, Instant now) const {
 
 Effects Leadership::next_entry(const Observation& seen, Instant now) {
   entry_due_ = std::max(entry_due_ + seen.report_interval, now);
+  for (std::size_t channel = 0; seen.sent && channel < links_.size(); ++channel)
+    links_[channel].sent((*seen.sent)[channel], now);
   excuse_lapse(now);
   excuse_stranding(seen, now);
   compare_logs(seen, now);
@@ -103,7 +112,7 @@ Effects Leadership::next_entry(const Observation& seen, Instant now) {
   } else if (holds_feed_back_) {
     effects.warning = "this server's log commits far more slowly than another's: handing over";
   } else if (too_busy_to_send_ && !effects.append->successor.empty()) {
-    effects.warning = "this server's lease keeps running out before it has sent its reports: handing over";
+    effects.warning = "this server is too busy to send its reports: handing over";
   } else if (replays.send_after != effects.send_after) {
     effects.warning = "every monitor missed a report: sending it again";
     effects.send_after = replays.send_after;
@@ -188,7 +197,8 @@ void Leadership::excuse_lapse(Instant now) {
   const bool late = std::ranges::all_of(links_, [&](const LinkHealth& link) {
     return goes_unheard(link, now) || link.behind_by(now) > kMostBehind;
   });
-  const bool mute = late && lapsed && !waited_for_log_;
+  const bool mute =
+      late && (lapsed || std::ranges::all_of(links_, &LinkHealth::awaits_sender)) && !waited_for_log_;
   if (late && !mute) return;
   first_late_lapse_ = mute ? std::optional(first_late_lapse_.value_or(now)) : std::nullopt;
   too_busy_to_send_ = mute && now - *first_late_lapse_ >= kLastingLead;
@@ -265,8 +275,10 @@ const ServerView* Leadership::better_heard(const Observation& seen, Instant now)
 
 std::string Leadership::successor(const Observation& seen) const {
   if (seen.asked_successor && !seen.asked_successor->empty()) return *seen.asked_successor;
-  if (!seen.asked_successor && !seen.leaving && !holds_feed_back_ && !too_busy_to_send_) return "";
-  if (const ServerView* next = fittest(seen)) return next->name;
+  const bool must_go = seen.asked_successor || seen.leaving || holds_feed_back_;
+  if (!must_go && !too_busy_to_send_) return "";
+  const auto suits = [&](const ServerView& peer) { return must_go || !is_as_overloaded(peer, seen.self); };
+  if (const ServerView* next = fittest(seen, suits)) return next->name;
   return seen.asked_successor ? next_unseen(seen) : "";
 }
 

@@ -76,7 +76,8 @@ class Leadership {
 
  private:
   /// Silence says nothing about the link while this server does not send. Each lapse also puts off any
-  /// replay, so a server that goes on lapsing while its reports are late is itself to blame.
+  /// replay, so a server that goes on lapsing, or makes no packets, while its reports are late is itself to
+  /// blame.
   void excuse_lapse(Instant now);
   /// A stranded server knows why it is not heard, so it waits for a standby's probes to pass.
   void excuse_stranding(const Observation& seen, Instant now);

@@ -34,6 +34,7 @@ struct NodeStatus {
   Version version = 0;
   Version base = 0;  ///< The version of the checkpoint that it started from.
   Instant applied_at;
+  Duration apply_time{};  ///< Of an entry, lately.
   std::size_t records = 0;
   std::vector<std::string> silent_publishers;
   std::optional<Duration> feed_offset;  ///< The feed clock less local time, once that is known.

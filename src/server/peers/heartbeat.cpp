@@ -80,6 +80,7 @@ Bytes encode_heartbeat(const Heartbeat& heartbeat) {
   failover::write_survey(out, heartbeat.survey);
   out.varint(heartbeat.saved);
   out.varint(heartbeat.origin);
+  out.signed_varint(heartbeat.apply_time.count());
   return bytes;
 }
 
@@ -109,6 +110,7 @@ Heartbeat decode_heartbeat(ByteView bytes) {
   heartbeat.survey = failover::read_survey(in);
   heartbeat.saved = in.varint();
   heartbeat.origin = in.varint();
+  heartbeat.apply_time = read_span(in);
   return heartbeat;
 }
 

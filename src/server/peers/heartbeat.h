@@ -40,6 +40,7 @@ struct Heartbeat {
   Version saved = 0;               ///< It knows that enough servers hold the log this far.
   std::uint64_t origin = 0;        ///< By which entries name its batches.
   ByChannel<Version> delivered{};  ///< It knows that every destination has vouched for the air this far.
+  Duration apply_time{};           ///< Of an entry, lately.
   Duration age{};                  ///< Not sent. Peers::live fills it in.
 
   bool operator==(const Heartbeat&) const = default;

@@ -153,6 +153,7 @@ TEST(Heartbeat, TellsACheckpointAtVersionZeroFromNone) {
   heartbeat.checkpoint = 0;
   heartbeat.broadcasting = true;
   heartbeat.commit_time = 120ms;
+  heartbeat.apply_time = 9ms;
   heartbeat.synchronised = true;
   heartbeat.set_back = 3s;
   heartbeat.watermarks[0] = heartbeat.watermarks[15] = {79, 78, 77};
