@@ -85,7 +85,8 @@ struct ChildSetUp {
 [[noreturn]] void become_etcd(const ChildSetUp& set_up) {
   sigset_t none;
   sigemptyset(&none);
-  std::array<char, 8> collect_early{"GOGC=30"};  // By default Go lets garbage double the heap.
+  // By default Go lets garbage double the heap, which would take a fast feed's to kMostLogMemory.
+  std::array<char, 8> collect_early{"GOGC=70"};
   const std::array<char*, 2> environment{collect_early.data()};
   if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == set_up.parent && chdir(set_up.folder) == 0 &&
       dup2(set_up.output, STDOUT_FILENO) >= 0 && dup2(set_up.output, STDERR_FILENO) >= 0 &&

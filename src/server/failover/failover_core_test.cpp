@@ -100,13 +100,14 @@ TEST_F(FailoverCoreTest, NeitherClaimsNorAppendsWhileALaterVersionHasBeenHeard) 
 class HeardBroadcaster : public FailoverCoreTest {
  protected:
   void SetUp() override {
+    for (ServerView& peer : seen.peers) peer.survey.may_probe = false;
     take_over();
     ASSERT_EQ(successor_within(1s, true, true), "");
   }
 
   std::string successor_within(Duration span, bool sends, bool is_heard) {
     for (const Instant end = now + span; now < end;) {
-      if (sends) seen.sent = ByChannel<Version>{version};
+      seen.sender_lag = sends ? 0ms : seen.sender_lag + seen.report_interval;
       if (is_heard) seen.watermarks[0].heard = seen.self.newest_heard[0] = version;
       if (const Append entry = next_entry(); !entry.successor.empty()) return entry.successor;
       core.append_ended(LogResult::kCommitted, 100, now, now + 1ms);

@@ -56,7 +56,7 @@ struct Observation {
   Duration slowest_interval{};  ///< Between the reports of any one channel.
   Version checkpointed = 0;     ///< Enough servers and sites could go on without the log up to here.
   std::string unsaved;          ///< If not empty, whom the latest versions have long been waiting for.
-  std::optional<ByChannel<Version>> sent;  ///< The broadcaster's reports have left up to these.
+  Duration sender_lag{};        ///< Since the maker of packets last finished a turn.
 };
 
 /// An entry that has been applied.

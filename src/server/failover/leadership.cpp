@@ -15,6 +15,8 @@ constexpr Duration kLastingLead = std::chrono::seconds(2);
 constexpr Duration kMostBehind = std::chrono::seconds(4);
 /// Heartbeats and a monitor's turns are this far apart when all is well.
 constexpr Duration kUsualUnwatched = 3 * sequencer::kHeartbeatInterval / 2;
+/// The maker of packets has several turns in this time, unless it is short of a processor.
+constexpr Duration kLongestSenderLag = std::chrono::milliseconds(150);
 /// Longer than the news of a failure lasts, so a standby's silence about it means that it is not probing.
 constexpr Duration kStrandedPatience = std::chrono::seconds(4);
 /// A server that has kept the air for this long was worth the handover.
@@ -87,8 +89,7 @@ bool Offers::may_go_to(const std::string& name, Instant now) const {
 
 Effects Leadership::next_entry(const Observation& seen, Instant now) {
   entry_due_ = std::max(entry_due_ + seen.report_interval, now);
-  for (std::size_t channel = 0; seen.sent && channel < links_.size(); ++channel)
-    links_[channel].sent((*seen.sent)[channel], now);
+  sender_is_held_up_ = seen.sender_lag > kLongestSenderLag;
   excuse_lapse(now);
   excuse_stranding(seen, now);
   compare_logs(seen, now);
@@ -192,13 +193,12 @@ bool Leadership::renew(Instant lease_end, Instant now) {
 }
 
 void Leadership::excuse_lapse(Instant now) {
-  const bool lapsed = lease_end_ && now > *lease_end_;
+  const bool lapsed = sender_is_held_up_ || (lease_end_ && now > *lease_end_);
   if (!lease_end_ || lapsed) sending_from(now);
   const bool late = std::ranges::all_of(links_, [&](const LinkHealth& link) {
     return goes_unheard(link, now) || link.behind_by(now) > kMostBehind;
   });
-  const bool mute =
-      late && (lapsed || std::ranges::all_of(links_, &LinkHealth::awaits_sender)) && !waited_for_log_;
+  const bool mute = late && lapsed && !waited_for_log_;
   if (late && !mute) return;
   first_late_lapse_ = mute ? std::optional(first_late_lapse_.value_or(now)) : std::nullopt;
   too_busy_to_send_ = mute && now - *first_late_lapse_ >= kLastingLead;

@@ -129,6 +129,7 @@ class Leadership {
   bool holds_feed_back_ = false;
   std::optional<Instant> first_late_lapse_;  ///< Since its reports were last heard in time.
   bool waited_for_log_ = false;  ///< For much of a lease, in its last commit, as a successor might have too.
+  bool sender_is_held_up_ = false;
   bool too_busy_to_send_ = false;
 };
 
