@@ -92,31 +92,22 @@ void AdmissionQueue::add(ForwardRequest request, Instant now) {
   }
 }
 
-AdmissionQueue::Creditor AdmissionQueue::creditor_of(const Submission& submission) {
-  const Batch& batch = *submission.batch;
-  return {batch.publisher_id, batch.publisher.empty() && batch.sequence ? batch.sequence->first : ""};
-}
-
 void AdmissionQueue::keep_turn(const PublisherQueue& queue) {
   const Waiting& batch = queue.batches.front();
   const bool has_had_none = queue.served == queue.first_served;
   const std::size_t waited =
       has_had_none ? (taken_ - std::min(taken_, batch.taken_before)) / queues_.size() : 0;
-  if (batch.credit + waited == 0) return;
-  Credit& credit = credits_[creditor_of(batch.submission)];
-  if (credit.weight > batch.submission.weight) return;
+  Credit& credit = credits_[batch.submission.batch->publisher_id];
+  if (batch.credit + waited == 0 || credit.weight > batch.submission.weight) return;
   credit = {batch.submission.weight, credit.earned + batch.credit + waited, batch.arrived};
 }
 
 std::size_t AdmissionQueue::take_credit(const Submission& submission, Instant now) {
   constexpr Duration kKeptFor = std::chrono::minutes(1);
-  if (now - credits_swept_ > kReceiptDeadline) {
-    std::erase_if(credits_, [&](const auto& at) { return now - at.second.arrived > kKeptFor; });
-    credits_swept_ = now;
-  }
-  const auto found = credits_.find(creditor_of(submission));
+  const auto found = credits_.find(submission.batch->publisher_id);
   if (found == credits_.end()) return 0;
   Credit& credit = found->second;
+  if (now - credit.arrived > kKeptFor) credit = {};
   return 2 * submission.weight < credit.weight
              ? 0
              : std::min(std::exchange(credit, {}).earned, submission.weight);

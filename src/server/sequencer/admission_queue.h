@@ -93,8 +93,6 @@ class AdmissionQueue {
     std::uint64_t first_served = 0;  ///< Where it started.
     std::deque<Waiting> batches;
   };
-  /// A publisher, and for a nameless one its run, if it has any.
-  using Creditor = std::pair<PublisherId, std::string>;
   struct Credit {
     std::size_t weight = 0;  ///< Of the batch that earned it.
     std::size_t earned = 0;
@@ -107,7 +105,6 @@ class AdmissionQueue {
     Instant heard;
   };
 
-  static Creditor creditor_of(const Submission& submission);
   void uncouple_first(PublisherQueue& queue);
   void keep_turn(const PublisherQueue& queue);
   std::size_t take_credit(const Submission& submission, Instant now);
@@ -118,8 +115,7 @@ class AdmissionQueue {
 
   std::map<QueueKey, PublisherQueue> queues_;
   std::map<OriginId, Origin> origins_;
-  std::map<Creditor, Credit> credits_;
-  Instant credits_swept_;
+  std::map<PublisherId, Credit> credits_;
   std::uint64_t served_ = 0;  ///< Where a queue that was idle starts, so that it has saved up nothing.
   std::uint64_t taken_ = 0;
   std::size_t weight_ = 0;

@@ -446,17 +446,17 @@ class Retriers : public SequencerTest {
   }
 };
 
-// The air gives each a turn about every 1.3 s.
+// The air gives each a turn about every 0.6 s.
 TEST_F(Retriers, NoBatchStarvesBehindTheRestOfItsEarlierTry) {
   admission.room = 400;
-  EXPECT_LT(seconds(longest_wait(std::vector<Publisher>(48, {.records = 20}), 16)), 5);
+  EXPECT_LT(seconds(longest_wait(std::vector<Publisher>(48, {.records = 20}), 200)), 3);
 }
 
 TEST_F(Retriers, NorDoesALargeOneAmongSmallOnes) {
-  admission.room = 1500;
+  admission.room = 1200;
   std::vector<Publisher> all(48, {.records = 10});
-  for (std::size_t at = 0; at < all.size(); at += 4) all[at].records = 100;
-  EXPECT_LT(seconds(longest_wait(all, 4)), 5);
+  for (std::size_t at = 0; at < all.size(); at += 2) all[at].records = 100;
+  EXPECT_LT(seconds(longest_wait(all, 60)), 3);
 }
 
 TEST_F(SequencerTest, ATrickleOfTicksDoesNotStarveABatchThatMustGoAlone) {
