@@ -31,6 +31,7 @@ struct Gauges {
   Version log_trimmed = 0;
   std::vector<std::string> servers_off;
   std::vector<std::string> unstarted_servers;
+  Duration sender_lag{};  ///< Since the maker of packets last finished a turn.
 
   /// Whether this disk lacks entries that follow its checkpoint.
   [[nodiscard]] bool has_hole() const { return checkpoint && checkpoint->version < log_trimmed; }

@@ -69,12 +69,16 @@ void settle_batches(ingest::BatchForwarder& forwarder, const std::stop_token& st
     forwarder.settle(os::local_now());
 }
 
-void make_packets(uplink::Transmitter& transmitter, const std::stop_token& stop) {
+void make_packets(NodeContext& node, const std::stop_token& stop) {
   constexpr int kNiceness = -10;
   pthread_setname_np(pthread_self(), "kestrel-packets");
   // Every report waits for this thread. An unprivileged server may be refused, and runs on.
   setpriority(PRIO_PROCESS, static_cast<id_t>(gettid()), kNiceness);
-  while (!stop.stop_requested()) transmitter.making_wakeup().wait(stop, transmitter.make_packets());
+  while (!stop.stop_requested()) {
+    const Duration idle = node.transmitter.make_packets();
+    node.packets_made_at = os::local_now();
+    node.transmitter.making_wakeup().wait(stop, idle);
+  }
 }
 
 /// Updates land all over the store, so with small pages most of them miss in the page tables.
@@ -142,7 +146,7 @@ BackgroundTasks::BackgroundTasks(NodeContext& node)
     : heartbeats_(node.config, std::bind_front(send_heartbeats, std::ref(node))) {
   threads_.emplace_back([&node, peers = peers::PeerClients(node.config)](
                             const std::stop_token& stop) mutable { forward_batches(node, peers, stop); });
-  threads_.emplace_back([&node](const std::stop_token& stop) { make_packets(node.transmitter, stop); });
+  threads_.emplace_back([&node](const std::stop_token& stop) { make_packets(node, stop); });
   threads_.emplace_back([&node](const std::stop_token& stop) { keep_store_in_huge_pages(node, stop); });
   threads_.emplace_back([&node](const std::stop_token& stop) { settle_batches(node.forwarder, stop); });
   threads_.emplace_back([&node](const std::stop_token& stop) { save_what_was_heard(node, stop); });
