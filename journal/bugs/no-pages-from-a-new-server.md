@@ -9,6 +9,6 @@
 but is ready before then. We read this in the code, and did not profile the overloaded runs.
 
 **Fix.** It takes the sender's models as soon as it has heard them all, and drops what its own first training gives. That bounds the wait on an overloaded machine.
-Models air every 3.5 s, so a server that takes over sooner than that must still train its own.
+Models air every 3.5 s, so a server that takes over sooner than that must still train its own, unless it has [saved them](../overload.md#models). That leaves only a server with an empty disk.
 
-**Tests.** `Models.AreAdoptedByAServerThatHasYetToTrainItsOwn`. `Models.AreReadyInAServerThatHasOnlyJustStarted` is a strict expected failure for the rest.
+**Tests.** `Models.AreAdoptedByAServerThatHasYetToTrainItsOwn`. `SavedModels.AreReadyInEveryChannelOfAServerThatHasOnlyJustStarted`. `Models.AreReadyInAServerThatHasOnlyJustStartedOnAnEmptyDisk` is a strict expected failure for the rest.

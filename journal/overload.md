@@ -1,0 +1,109 @@
+# Overload that does not feed itself
+
+## The problem
+
+On `consolidated`, 0.6.0 took 830,000 to 1,020,000 updates a second, fell up to 43 s behind, and had takeovers with no fault. A study found that
+training and page coding took three quarters of the broadcaster, that the version's budget collapsed with distance, and that a standby's memory kept growing.
+
+Small runs below put three servers, their log, four publishers and two terminals on three shared cores. They offer 500,000 updates a second on a million records
+in 16 channels and 150 Mbit/s, which is about three times what those cores take. Each is one run.
+
+## Where the time goes
+
+    lab/measure/scripts/overload_runs.py OUT --seconds 20
+
+This offers 3 million updates a second on 4 million records and 1 Gbit/s, with everything on 32 quiet cores. The two builds took turns, three times each. The later one has
+everything in this entry and the first form of the flat path, so the gain is of both. No run broke a promise, refused a write or had a takeover.
+
+| | 0.6.0 | After | The limit |
+|---|---|---|---|
+| Millions of updates taken a second | 1.11, 1.17, 1.18 | 2.36, 2.45, 2.52 | The 3 that were offered |
+| Seconds behind at the end | 12.6, 12.5, 13.1 | 4.4, 3.9, 3.3 | |
+| Send to readable: median, p99 | 2.1 to 2.2 s, 2.8 to 3.2 s | 0.9 to 1.0 s, 1.4 to 1.6 s | |
+| The real cycle | 23, 23, 15 s | 12, 13, 13 s | |
+| The broadcaster's cores | 12.5 to 12.7 | 9.0 to 9.2 | |
+| Of those, training and coding pages | 5.2 to 10.5 | 1.0 and 1.5 to 2.5 | |
+| Planning and storing, and the engine's own thread | 3.3 to 4.7, and 0.3 to 0.4 | 3.6 to 4.0, and 0.45 | |
+| The engine's time: planning, waiting for the log, applying | 46 to 53%, 23 to 28%, 20 to 24% | 53 to 55%, 25 to 33%, 15% | |
+| Pages on air | 88 to 145 Mbit/s | 127 to 191 Mbit/s | |
+| A server's peak memory | 2.9 to 3.0 GB | 3.6 GB | |
+
+The whole machine, with the bench, the terminals and its start, averaged 20 cores, or about 8 µs for each update taken. It was 18. The target of 2.5 µs
+for the servers and the log was not measured apart, and is not met: the broadcaster alone takes 3.7 µs, of which planning and storing are 1.7.
+
+The engine is never idle, and on average a third of the machine is. The slowest updates are last because they queue behind that. What stands in the way is that a version's three stages follow one another.
+Planning uses under half of its 16 threads, and while the log commits, none works. Planning the next version during the commit would give up to 1.4 times, which is enough for 3 million.
+Memory rose, probably since the journal holds 10 s of a feed that is twice as fast. We did not trace it.
+
+## Models
+
+Every server trained a rough first model for each channel, at about 1.5 s each, and the broadcaster then trained 16 lasting ones at once.
+
+| Option | Training, in core seconds | Channels that completed a cycle | Taken a second |
+|---|---|---|---|
+| As it was | 35 | 7 of 16 | 141,000 |
+| Borrow another channel's lasting model where it beats one's own rough one | 32 | 8 of 16 | 142,000 |
+| **Learn one rough model for all, and then each channel's own, one at a time** | 18 | All, within 13 s | 131,000 |
+
+The second row was our first guess, and the study's. It missed that a starved server never got past its rough models, so half of the channels aired no page.
+The third takes fewer updates because all pages now air. A channel that is unlike the lender codes worse until its turn, which at full size can be a minute after a feed's first start.
+We did not measure that. Later trainings also go one at a time with rests, so a successor trains on at most a third of a core.
+
+A model holds words of its records, so a feed with seats lends none. Each server saves its models in `data/models` and starts with them, unless the schema differs.
+
+## Pages
+
+A job had 25 ms of one channel's air, which is a few pages. The study measured four times the cost for those. Above 50 Mbit/s a job now grows with the link, to 64 pages or 200 ms.
+Slower links are as they were, since a longer lead ages pages and widens what a takeover airs again. Coded frames also leave while a version is being applied, where they waited for the store.
+We did not measure these two apart.
+
+On a fast link the coders keep their priority, and number a third of the threads of a version. The study's idle priority halved the pages.
+
+| Coders on three cores | Their cores, beside the versions' | Taken a second | The longest cycle |
+|---|---|---|---|
+| 3 | 0.55, 0.56 | 131,000 | 13 s |
+| **1** | 0.2, 0.55 | 144,000 | 33 s |
+
+The pool of a version is now sized by the cores that the server may use, and not by the link.
+
+## Retries
+
+With 64 numbered publishers on a full link, one batch had waited 75 s. Once a batch is refused, the rest of its pipeline is doomed, but each still took a fair turn only to be
+rejected for the hole. The next try grew overdue behind them. In overload such batches are now refused at once. These are 48 publishers on a full link for 30 simulated seconds:
+
+| Batches in flight | The longest wait: before, after | Records taken: before, after |
+|---|---|---|
+| 1, of two sizes | 1.3, 1.3 s | 140,000, 140,000 |
+| 16 | 1.8, 1.7 s | 22,000, 48,000 |
+| 200 | 29.5, 1.7 s | 1,860, 48,000 |
+| 60, of two sizes | 29.5, 1.4 s | 12,000, 134,000 |
+
+We also guessed that nameless publishers took each other's kept turns, and kept one for each run. It changed none of ten cases, and was removed. Our first tests had shallow pipelines,
+and passed without either change. Only their planted bugs showed that.
+
+## Handovers
+
+| Option | Verdict |
+|---|---|
+| Excuse a report until the sender has given it out | Built, and dropped. A replay or a large report is also not yet given out, so a cut uplink took 4.6 s to replace, where 4 are allowed. |
+| **Excuse the time in which the maker of packets has had no turn** | It is treated as a lapsed lease. One that stays stuck is still replaced, after about 3.2 s. |
+| **Keep the air from a server that applies entries as slowly** | Heartbeats say how long that takes. It cures [the known fault](bugs/takeover-among-overloaded-servers.md). |
+
+Neither 0.6.0 nor this build had a takeover in the runs above, so those rules rest on the simulation. Before they were added, a run with everything on one core, at 25 times what it took, had two handovers
+that they do not cover: one for a slow log, and one for an uplink that starved monitors heard badly. That run also aired almost no pages.
+
+## The budget, the log and memory
+
+- The budget now leaves out what a small commit takes. In a model with round trips of 80 ms it settles where it does with 1 ms, where it fell to its floor.
+- Trims freed 42 MB/s at most. They now also come whenever half a step has been appended. What they rely on is unchanged.
+- With `GOGC=99` for 30, etcd took 1.8 µs an update for 2.5, and 380 MB for 275. We chose 70, by arithmetic, since a fast feed's member would otherwise reach the 640 MiB at which reads are slowed.
+- Each channel's journal kept 32 MiB, though reports are given up by the bytes of all channels together. They now share that limit, beside 10 s and what repair needs. No run of an hour was made.
+- The writer still reads its own entries back. etcd was a tenth of the small profile, and this is one of its three readers.
+
+## Parsing and forwarding
+
+An update of 176 bytes took 730 to 870 ns in a session without sockets, and takes about 690, on a busy core. The profile is flat: the stored digest is 18%, and no other function passes 12%.
+The floor of 94 ns has no digest, rights or replies. Parsing straight to packed bytes would save at most the 18% of building and packing a command, and needs a second path for the rights, so it was not built.
+Origins have four threads each, of which the broadcaster's used one core at 2.5 million updates a second.
+
+Forwarding's own work was about an eighth of parsing's in the profile. The rest of its threads' time is gRPC's cost for each call, mostly for heartbeats. At full rate they took 0.45 core, so we left it.
