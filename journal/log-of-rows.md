@@ -22,7 +22,7 @@ Shares are of one core, from 35 to 85 s, or 55 to 97 s on `memo`. The error of a
 | All, with clean vector registers, and the other work of this release so far | `wide` | 2.10% | **1.92%** | 83.1, 83.3 |
 | | `memo`, with thin sums | 3.25% | **2.81%** | 86.6, 86.0 |
 
-"Before" is always the terminal from before the first step. So the log by itself gained nothing that these runs can show on `wide`. The profile has it take 0.13 from sums and 0.09 from storing.
+"Before" is always the terminal from before the first step. So the log by itself gained nothing that these runs can show on `wide`. The profile has it take 0.12 from sums and 0.08 from storing.
 
 ## Where the time goes
 
@@ -83,11 +83,11 @@ An encrypted feed's terminal no longer deciphers the sums that it has no use for
 
 ## What stands in the way
 
-The profile is flat: apart from the hash and the signatures, no function has over 0.07%. The next steps are these.
+The profile is flat: apart from the hash and the signatures, no function has over 0.07% on `wide`. The next steps are these.
 
 1. A library that hashes 16 rows at once, such as Intel's IPsec library, might save 0.2%.
 2. Reads take about 0.35%. In the study, most of the bench's were probes after gaps that 1% loss opens.
 3. Chunks in huge pages that the ring of reports shares would save 0.07%, and a little of the allocator's time.
-4. A later air could put unchanged pages and long sums in groups that a whole cache leaves. They are about two fifths of `wide`'s packets.
+4. A later air could put unchanged pages and long sums in groups that a whole cache leaves. The study puts those at two fifths of `wide`'s packets.
 
 About 9 MB of the resident memory is the program and its libraries, which all terminals of a machine share.

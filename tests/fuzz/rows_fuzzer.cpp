@@ -55,9 +55,11 @@ struct Cache {
                "rows give bytes that were not signed");
     });
     receiver.expire(now);
+    insist(!expects_truth || receiver.counters().rows_refused == 0, "a row was solved wrongly");
+  }
+  void check() const {
     receiver.check_invariants();
     insist(pages.is_intact(), "a row has overwritten a page");
-    insist(!expects_truth || receiver.counters().rows_refused == 0, "a row was solved wrongly");
   }
 
   bool expects_truth = true;
@@ -79,6 +81,7 @@ void try_damage(Reader steps) {
     cache.hear(datagram, now);
     cache.pages.drop(steps.fixed<std::uint8_t>());
   }
+  cache.check();
 }
 
 /// Each piece is a manifest and then its packets' bytes. A packet whose digest starts with an odd byte is
@@ -104,6 +107,7 @@ void try_signed(ByteView input) {
     for (const Bytes& datagram : encoder.write({.with_certificate = true}, payload))
       cache.hear(datagram, sample_air().start);
     for (const Bytes& datagram : datagrams) cache.hear(datagram, sample_air().start);
+    cache.check();
   }
 }
 
