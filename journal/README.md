@@ -29,6 +29,7 @@ Start with [the job and the baseline](job-and-baseline.md), then [the flat disks
 | [live-code-by-default](live-code-by-default.md) | Let the planner choose the live code, and account for the air and the cache. `brief` waits 44 s at the median and 48 at worst, from 52. | no-live-code |
 | [no-live-code](no-live-code.md) | Delete the live code. It suited only records like `brief`'s, though it bore fades better than pages do. | |
 | [valued-groups](valued-groups.md) | Keep all that a valuation reads, and let no total wait for a name that is only shown. | |
+| [log-of-rows](log-of-rows.md) | Keep pages in the rows that brought them, and work sums out only for a hole. `wide` fell from 2.1% of a core to 1.9%, which misses the aim of 1.5%. | |
 | [waiting-snapshots](waiting-snapshots.md) | Cap the reports that a waiting snapshot holds, and take records back from their pages' own versions. A scan of all of `market` now ends. | |
 | [recoding](recoding.md) | Recode pages whenever that keeps others in the cache. `wide` at 30,000 updates a second fell from 0.56 s to 0.03, and a burst from 2.1 s to 0.6. | When to recode, by ring-cuts |
 | [ring-cuts](ring-cuts.md) | Cut from old reports the chunks whose pages have aired again, and recode only in bursts. A market that only just fits fell from 5 or 6% of a core to 1.4%. | Where prices are recoded, by terminal-costs |
