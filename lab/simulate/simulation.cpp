@@ -46,6 +46,12 @@ broadcast::AirSettings draw_air(Dice& dice, const Traffic& traffic, std::size_t 
   return air;
 }
 
+/// Half of the feeds have declared what a new one does.
+broadcast::AirSettings with_bursts(Dice dice, broadcast::AirSettings air) {
+  if (dice.chance(0.5)) air.design_burst = broadcast::kUsualBurst;
+  return air;
+}
+
 ClusterSettings draw_cluster(Dice dice) {
   const bool distant = dice.chance(0.25);
   return {.servers = dice.pick<std::size_t>({3, 3, 3, 3, 5}),
@@ -65,7 +71,7 @@ class Run {
         records_(draw_records(dice_, market_)),
         traffic_(dice_.fork(), records_, market_ == Market::kBulky, masked_),
         channels_(Dice(seed, 2), traffic_),
-        air_(channels_.widened(draw_air(dice_, traffic_, records_, market_))),
+        air_(channels_.widened(with_bursts(Dice(seed, 75), draw_air(dice_, traffic_, records_, market_)))),
         updates_per_version_(dice_.count(2, 120)),
         run_chance_(dice_.maybe(0.002, 0.05)),
         series_chance_(market_ == Market::kVast ? dice_.spread(0.1, 0.8) : 0),

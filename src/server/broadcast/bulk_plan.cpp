@@ -18,10 +18,10 @@ constexpr std::pair kLossMargin{0.168, 0.135};
 /// sums, and this much for each part of steady loss, which the first begins to cover.
 constexpr double kLeastSumsShare = 0.05;
 constexpr double kSumsForLoss = 0.9;
-/// Bursts come at random and differ in length. So the sums of a window add up to at least the first number of
-/// mean bursts, and its time to no more than they need for the second.
+/// Bursts come at random and differ in length, so the sums of a window add up to at least the first number of
+/// mean bursts. They add up to the second as far as steady loss leaves them spare to catch up with.
 constexpr double kLeastBurstsInWindow = 13.5;
-constexpr double kMostBurstsInWindow = 32;
+constexpr double kMostBurstsInWindow = 36;
 constexpr double kShortestWindowSeconds = 4;
 /// The sums thin out between one cache and so many, so that they do not flap at the edge.
 constexpr double kCachesForDeclaredSums = 1.1;
@@ -48,8 +48,9 @@ constexpr double kMostSumsShare = 0.5;
 constexpr double kShareForLentRows = 0.008;
 
 double window_seconds_for(const AirSettings& settings, double share, double longest) {
-  return std::max(std::min(kMostBurstsInWindow * seconds(settings.design_burst) / share, longest),
-                  kShortestWindowSeconds);
+  const double bursts =
+      std::lerp(kLeastBurstsInWindow, kMostBurstsInWindow, 1 - settings.design_loss / share);
+  return std::max(std::min(bursts * seconds(settings.design_burst) / share, longest), kShortestWindowSeconds);
 }
 
 // In both of these, `strong` is the plan that goes by the market's size alone.

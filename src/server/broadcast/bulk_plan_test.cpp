@@ -29,8 +29,8 @@ TEST(BulkPlan, SizesTheFlatDisksSumsForTheDeclaredLink) {
 }
 
 TEST(BulkPlan, ShortensTheWindowForSteadyLossAndNotForBursts) {
-  EXPECT_LT(plan_of(wire::kFlatStream, declaring(0.2, kUsualBurst), 3).window, 5s);
-  EXPECT_EQ(plan_of(wire::kFlatStream, declaring(0.2, 200ms), 3).window, 16s);
+  EXPECT_LT(plan_of(wire::kFlatStream, declaring(0.1, kUsualBurst), 3).window, 4500ms);
+  EXPECT_EQ(plan_of(wire::kFlatStream, declaring(0.05, 200ms), 3).window, 16s);
 }
 
 TEST(BulkPlan, AFeedThatHasDeclaredNoBurstsKeepsItsStrongSums) {

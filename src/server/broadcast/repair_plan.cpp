@@ -55,6 +55,10 @@ constexpr double kLossGust = 1.5;
 /// A terminal with no room for the market is filled with the last seconds of the air. It keeps the reports
 /// and the pages, which are about this share of the link, and the window may reach back as far.
 constexpr double kKeptShareOfLink = 0.87;
+/// But it could cut most of those reports, and keep pages instead. A fade that the pages' sums cannot mend
+/// costs whole records a turn anyway, so with a smaller share of sums than this, their window is shorter in
+/// proportion.
+constexpr double kSumsShareForWholeReach = 0.175;
 /// In a small cache the windows hold this much of the reports, up to so many bytes, if the ring has room.
 /// That is what it takes to mend a burst of loss at the least speeds.
 constexpr double kLeastWindowSeconds = 2;
@@ -99,7 +103,9 @@ double usual_window_bytes(const AirSettings& settings, const RepairLoad& load) {
   const double most_of_least = std::max(kMostOfLeastWindow, load.link * kLeastWindowOfFastLink);
   const double kept =
       std::min(static_cast<double>(cache) / (load.link * kKeptShareOfLink), seconds(settings.repair_window));
-  const double ring = std::max(lasting_wait(load) > settings.repair_window ? total(load.lasting) * kept : 0,
+  const double reach = std::min(declared_sums_share(settings) / kSumsShareForWholeReach, 1.0);
+  const double held = (load.lasting[kFirstSection] + load.lasting[kOtherSection] * reach) * kept;
+  const double ring = std::max(lasting_wait(load) > settings.repair_window ? held : 0,
                                std::min(total(load.lasting) * kLeastWindowSeconds, most_of_least));
   const double most = std::min(kWindowsShareOfRing * static_cast<double>(most_ring_bytes(cache)),
                                static_cast<double>(most_ring_bytes(cache - std::min(cache, kWorkingBytes))));

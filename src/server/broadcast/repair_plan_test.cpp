@@ -180,6 +180,18 @@ TEST(RepairPlan, UsesTheRingThatTerminalsKeepAnyway) {
   EXPECT_GT(static_cast<double>(plan.window_bytes) / reports[kOtherSection], 8);
 }
 
+TEST(RepairPlan, LeavesThatRingToPagesOnAMildLinkButMendsTheFadesThatTheyBear) {
+  const BySection<double> reports{7e4, 5.3e5};
+  const AirSettings mild{.design_burst = kUsualBurst};
+  const auto plans = plan_repair(mild, {kLink, reports, 45s, 25ms, reports});
+  const auto window = [&](Section section) {
+    return static_cast<double>(plans[section].window_bytes) / reports[section];
+  };
+  EXPECT_GT(window(kFirstSection), 16.9);
+  EXPECT_LT(window(kOtherSection), 7);
+  EXPECT_GT(window(kOtherSection) * plans[kOtherSection].bytes_per_second / reports[kOtherSection], 1);
+}
+
 // Bursts of 200 ms every 5 s take 4% of the reports on average, but they come at random.
 TEST(RepairPlan, OutrunsARunOfBurstsHoweverLongFirstReadsWait) {
   const BySection<double> reports{1.8e6, 1e3};
