@@ -77,3 +77,15 @@ These are medians of live reads through a terminal in another process, taking tu
 All three miss. Of one key's 260 µs in the terminal, 65 decode pages, 50 go to the ring, 55 look for reports, and the rest is spread over the layers between.
 The larger reads are three fifths entropy decoding, which had under two free cores here and can use six. A third of the symbols' time is spent with few lanes at work, while one key is spelled out.
 Whole records were not made quicker, but for finding their keys.
+
+A later run of `interface_runs.py`, with valued groups, was worse. A linter shared its three cores during the first column and part of the second. These are medians and the worst of 40, or of five, in ms.
+
+| Through the daemon | 1 | 500 | 50,000 |
+|---|---|---|---|
+| Redis | 0.12, 1.2 | 3.1, 8.3 | 154, 217 |
+| Prices in C++ | 0.53, 23 | 7.0, 11 | 189, 214 |
+| Whole records in C++ | 3.6, 9.1 | 25, 50 | 898, 942 |
+| A new valuation in C++ | 2.0, 9.0 | 20, 40 | 2,450, 4,170 |
+| The whole of `kestrel value` | 37, 60 | 31, 37 | |
+| The whole of `kestrel read` | 29, 41 | 19, 26 | |
+| A watch in Python, using five records | 0.19, 1.3 | 0.22, 0.28 | 1.4, 4.1 |
