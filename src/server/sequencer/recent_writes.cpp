@@ -97,14 +97,47 @@ void RecentWrites::forget_before(Place place) {
   std::erase_if(batches_, [](const auto& of_origin) { return of_origin.second.empty(); });
 }
 
-RecentWrites::Place RecentWrites::first_after(OriginId origin, const Moment& since) const {
+RecentWrites::Place RecentWrites::first_rival(const Waiting& batch, const Moment& since,
+                                              const auto& is_rival) const {
+  const auto publisher = forgotten_.find(batch.submission.batch->publisher);
+  if (publisher == forgotten_.end()) return next_;
+  // To look at more batches than it has keys would take longer than to look those up.
+  std::size_t looks = batch.submission.batch->commands.size();
   Place first = next_;
-  for (const auto& [its_origin, batches] : batches_) {
-    const auto is_earlier = [&](const NotedBatch& batch) { return !batch.bound.may_follow(origin, since); };
-    if (!is_earlier(batches.back()))
-      first = std::min(first, std::ranges::partition_point(batches, is_earlier)->first);
+  for (const auto& [origin, batches] : batches_) {
+    const auto is_earlier = [&](const NotedBatch& noted) {
+      return !noted.bound.may_follow(batch.submission.origin, since);
+    };
+    if (is_earlier(batches.back())) continue;
+    auto noted = std::ranges::partition_point(batches, is_earlier);
+    for (;
+         noted != batches.end() && looks > 0 && !(noted->forgotten == &publisher->second && is_rival(*noted));
+         --looks)
+      ++noted;
+    if (noted != batches.end()) first = std::min(first, noted->first);
   }
   return first;
+}
+
+void RecentWrites::prefetch_chains(const Batch& batch, Place first) {
+  constexpr std::size_t kFewestCommands = 8;
+  constexpr int kLinksFollowed = 3;
+  if (batch.commands.size() < kFewestCommands) return;
+  const std::uint64_t publisher = quick_hash(batch.publisher);
+  std::vector<Place> links;
+  links.reserve(batch.commands.size());
+  for (const CommandView command : batch.commands)
+    links.push_back(newest_[key_of(publisher, command) % kBuckets]);
+  for (int depth = 0; depth < kLinksFollowed; ++depth) {
+    std::size_t kept = 0;
+    for (const Place link : links) {
+      links[kept] = link;
+      kept += static_cast<std::size_t>(link >= first);
+    }
+    links.resize(kept);
+    for (const Place link : links) __builtin_prefetch(&at(link));
+    for (Place& link : links) link = at(link).before;
+  }
 }
 
 bool RecentWrites::any_write_of(std::uint64_t key, Place first, const auto& is_rival) {
@@ -134,13 +167,16 @@ bool RecentWrites::any_write_of(std::uint64_t key, Place first, const auto& is_r
 }
 
 bool RecentWrites::written_after(const Waiting& batch, const Moment& since, Stage least) {
-  const Place first = first_after(batch.submission.origin, since);
+  const auto is_rival = [&](const NotedBatch& noted) {
+    return noted.stage >= least && noted.sending.rivals(batch, since);
+  };
+  const Place first = first_rival(batch, since, is_rival);
   if (first == next_) return false;
+  prefetch_chains(*batch.submission.batch, first);
   const std::uint64_t publisher = quick_hash(batch.submission.batch->publisher);
   return any_write(*batch.submission.batch, [&](const CommandView& command) {
     return any_write_of(key_of(publisher, command), first, [&](const Write& write) {
-      return write.batch->stage >= least && write.batch->sending.rivals(batch, since) &&
-             (write.fields & command.written) != 0;
+      return (write.fields & command.written) != 0 && is_rival(*write.batch);
     });
   });
 }

@@ -67,8 +67,11 @@ class RecentWrites {
   static constexpr std::size_t kBuckets = kWrites / 4;
 
   Write& at(Place place) { return writes_[(place - 1) % kWrites]; }
-  /// No write before this one may have been sent after `since`.
-  [[nodiscard]] Place first_after(OriginId origin, const Moment& since) const;
+  /// No write before this one is of the batch's publisher, and of a batch for which `is_rival` holds. That
+  /// holds for none that was sent before `since`.
+  [[nodiscard]] Place first_rival(const Waiting& batch, const Moment& since, const auto& is_rival) const;
+  /// Follows the chains of all the batch's keys side by side, so that their misses of the cache overlap.
+  void prefetch_chains(const Batch& batch, Place first);
   /// Whether `is_rival` holds for a write of that key, from `first` on.
   bool any_write_of(std::uint64_t key, Place first, const auto& is_rival);
   void forget_before(Place place);
