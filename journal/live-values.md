@@ -55,12 +55,11 @@ The loader decided when it compared, so a value whose first tick came during the
 | Send each compared value, and write only if it still stands | It doubles a load, and misses a first tick that repeats the old price. |
 | **Name the fields with `KEEP`, and let the sequencer apply the same rule** | Chosen. It reads only the records that have become live, and a tick pays nothing. |
 
-The sequencer counts the earlier batches of the same version. Past the bound it cannot know either, so it refuses the batch as outdated, and the loader then asks.
+A price or a status that an occasional publisher first writes meanwhile stays too, as if it had come just after the load. The sequencer counts the earlier batches of the same version. Past the bound it cannot know either, so it refuses the batch as outdated, and the loader then asks.
 
 ## What remains
 
 - A column that declares more keys live than its streams write keeps their old prices. The plan counts the values that stay.
 - In a feed without publishers, one `HSET` by hand counts as a stream for that key.
 - Before an upgraded stream's first write, only prices and the fields that its rights name are protected.
-- An occasional publisher's first write of a price during a load is replaced, where the load would have been refused had it come before.
 - A rebuild starts the record afresh.

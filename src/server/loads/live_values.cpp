@@ -18,8 +18,9 @@ LiveValues::LiveValues(const Batch& batch, const Schema& schema, const Streams& 
       if (std::max(claim.adopted[at], claim.adopted[at + 1]) >= fields)
         throw InputError("KEEP names a field that the feed lacks");
       std::vector<Keep>& keeps = keeps_[claim.adopted[at]];
-      keeps.push_back({claim.text, static_cast<FieldIndex>(claim.adopted[at + 1])});
-      streams_.try_emplace(keeps.back().streamed);
+      keeps.push_back(
+          {claim.text, {static_cast<FieldIndex>(claim.adopted[at + 1]), claim.source == kAnyWriter}});
+      streams_.try_emplace(keeps.back().writers);
       if (keeps.size() > kMostKeepsOfField)
         throw InputError("a batch may keep one field in at most " + std::to_string(kMostKeepsOfField) +
                          " ways");
@@ -29,8 +30,12 @@ LiveValues::LiveValues(const Batch& batch, const Schema& schema, const Streams& 
   Streams present = streams;
   present.add(new_fields);
   for (Stream& stream : present.beside(batch.publisher_id)) {
-    for (auto& [field, places] : streams_) {
-      if (stream.streams(field, schema.fields[field].name)) places.push_back(scopes_.size());
+    for (auto& [writers, places] : streams_) {
+      const auto [field, counts_any] = writers;
+      const std::string& name = schema.fields[field].name;
+      if (stream.streams(field, name) ||
+          (counts_any && stream.written.any() && stream.may_have_written(field, name)))
+        places.push_back(scopes_.size());
     }
     scopes_.push_back({std::move(stream.terms.prefixes)});
   }
@@ -47,10 +52,11 @@ LiveValues::Liveness LiveValues::liveness_of(std::string_view key, std::uint64_t
   Liveness liveness = Liveness::kNone;
   if (field == kKeyField || field >= keeps_.size()) return liveness;
   const auto has_key = [&](std::size_t stream) { return scopes_[stream].has_key(key); };
-  for (const auto& [prefix, streamed] : keeps_[field]) {
+  for (const auto& [prefix, writers] : keeps_[field]) {
+    const FieldIndex streamed = writers.first;
     if (!key.starts_with(prefix)) continue;
     if (streamed == kKeyField) return Liveness::kLive;
-    if ((written & write_bit_of(streamed)) != 0 && std::ranges::any_of(streams_.at(streamed), has_key))
+    if ((written & write_bit_of(streamed)) != 0 && std::ranges::any_of(streams_.at(writers), has_key))
       liveness = keys_.is_full() ? Liveness::kUnknown : Liveness::kLive;
   }
   return liveness;

@@ -9,6 +9,9 @@
 
 namespace kestrel::loads {
 
+/// The `source` of a claim to keep values that an occasional publisher has written, as well as a stream's.
+inline constexpr std::string_view kAnyWriter = "any";
+
 class LiveValues {
  public:
   /// So that a batch costs about as much as its writes.
@@ -27,9 +30,11 @@ class LiveValues {
 
  private:
   enum class Liveness : std::uint8_t { kNone, kUnknown, kLive };
+  /// A field, and whether an occasional publisher's writes of it count.
+  using Writers = std::pair<FieldIndex, bool>;
   struct Keep {
     std::string_view prefix;
-    FieldIndex streamed = kKeyField;
+    Writers writers;
   };
 
   [[nodiscard]] std::uint64_t written_of(std::string_view key) const;
@@ -38,9 +43,9 @@ class LiveValues {
   const Batch& batch_;
   const WrittenKeys& keys_;
   const KeyWrites& new_keys_;
-  std::vector<std::vector<Keep>> keeps_;                    ///< By field. Empty if the batch claims none.
-  std::vector<WriteScope> scopes_;                          ///< Of the streams.
-  std::map<FieldIndex, std::vector<std::size_t>> streams_;  ///< Those of each field that a claim asks about.
+  std::vector<std::vector<Keep>> keeps_;                 ///< By field. Empty if the batch claims none.
+  std::vector<WriteScope> scopes_;                       ///< Of the streams.
+  std::map<Writers, std::vector<std::size_t>> streams_;  ///< Those of each field that a claim asks about.
 };
 
 }  // namespace kestrel::loads

@@ -5,6 +5,7 @@
 #include <array>
 
 #include "base/record/text.h"
+#include "server/loads/live_values.h"
 #include "server/publishers/access.h"
 
 namespace kestrel::resp {
@@ -66,10 +67,11 @@ LoadStep parse_step(const Schema& schema, Words words) {
     step.kind = Kind::kClear;
     if (words.size() == 4) step.batches = parse_count(words[3], "the count of batches");
   } else {
-    throw InputError(fmt::format(
-        "unknown subcommand {}: use BEGIN, PART, END, CLEAR, TURN, HOLD, "
-        "LIST, ADOPT, SHARE, IMPORT, DROP, DOUBT, RELEASE, DELETE, SOURCE, RENAME, RETIRE, KEEP or UPDATES",
-        in_quotes(words[1])));
+    throw InputError(
+        fmt::format("unknown subcommand {}: use BEGIN, PART, END, CLEAR, TURN, HOLD, "
+                    "LIST, ADOPT, SHARE, IMPORT, DROP, DOUBT, RELEASE, DELETE, SOURCE, RENAME, RETIRE, KEEP, "
+                    "KEEPANY or UPDATES",
+                    in_quotes(words[1])));
   }
   return step;
 }
@@ -98,7 +100,7 @@ void confine(SourceClaim& claim, const PublisherAccount& account) {
 
 std::optional<SourceClaim::Kind> kind_of_claim(std::string_view word) {
   using enum SourceClaim::Kind;
-  constexpr std::array<std::pair<std::string_view, SourceClaim::Kind>, 13> kKinds{
+  constexpr std::array<std::pair<std::string_view, SourceClaim::Kind>, 14> kKinds{
       {{"list", kList},
        {"adopt", kList},
        {"share", kShare},
@@ -111,6 +113,7 @@ std::optional<SourceClaim::Kind> kind_of_claim(std::string_view word) {
        {"rename", kRename},
        {"retire", kRetire},
        {"keep", kKeep},
+       {"keepany", kKeep},
        {"updates", kUpdatesOnly}}};
   for (const auto& [name, kind] : kKinds) {
     if (is_named(word, name)) return kind;
@@ -124,6 +127,7 @@ SourceClaim parse_keep(const Schema& schema, Words words) {
   if (words.size() % 2 == 0) refuse_arity("kestrel.load");
   if (!words[2].empty()) check_key(words[2]);
   SourceClaim claim{.kind = SourceClaim::Kind::kKeep, .text = std::string(words[2])};
+  if (is_named(words[1], "keepany")) claim.source = loads::kAnyWriter;
   for (const std::string_view name : words.subspan(3)) claim.adopted.push_back(field_named(schema, name));
   return claim;
 }

@@ -28,8 +28,8 @@ LiveFields::LiveFields(const SourcedFile& file, const FeedView& feed, const Chec
       continue;
     }
     undeclared.push_back(field);
-    if (field != kKeyField) keeps_[field].push_back({.streamed = field});
     const bool is_valued = is_price[field] || is_status[field];
+    if (field != kKeyField) keeps_[field].push_back({.streamed = field, .by_anybody = is_valued});
     for (const loads::Stream& stream : feed.streams) add_stream(stream, field, is_valued);
     if (is_valued) add_updaters(field);
   }
@@ -87,7 +87,7 @@ void LiveFields::add_updaters(FieldIndex field) {
 std::set<Keep> LiveFields::keeps(const std::vector<FieldIndex>& fields) const {
   std::set<Keep> keeps;
   for (const FieldIndex field : fields) {
-    for (const Keep& keep : keeps_[field]) keeps.insert({keep.prefix, keep.streamed, field});
+    for (const Keep& keep : keeps_[field]) keeps.insert({keep.prefix, keep.streamed, keep.by_anybody, field});
   }
   return keeps;
 }

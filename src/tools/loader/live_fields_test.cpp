@@ -139,6 +139,16 @@ TEST_F(LiveValues, AndOneThatListsANewKeyOrWakesAMarkedOne) {
   }
 }
 
+TEST_F(LiveValues, AndAnOccasionalPublishersFirstPriceButNotItsOtherFields) {
+  const auto load = feed.prepare(header + "EQ:A,2,12\nFX:B,2,22\n", "", {});
+  feed.commit({{"HSET", "EQ:A", "bid", "11", "lot", "5"}});
+  feed.streams = {
+      {{.name = "desk", .is_occasional = true}, only_bid().set(priced_schema().find("lot").value())}};
+  feed.send(load.plan, load.file.content);
+  EXPECT_EQ(bids(), "11 22");
+  EXPECT_EQ(feed.get("EQ:A", "lot"), "2");
+}
+
 TEST_F(LiveValues, AClaimToKeepThemIsChecked) {
   EXPECT_THROW(feed.commit({{"KESTREL.LOAD", "KEEP", "", "bid"}}), InputError);
   EXPECT_THROW(feed.commit({{"KESTREL.LOAD", "KEEP", "", "bid", "nothing"}}), InputError);

@@ -107,13 +107,13 @@ void BatchText::add_command(std::string_view spelled) {
 }
 
 void BatchText::add_keeps() {
-  std::map<std::string_view, std::vector<std::string_view>> by_prefix;
-  for (const auto& [prefix, streamed, field] : plan_.keeps) {
-    std::vector<std::string_view>& words = by_prefix[prefix];
-    if (words.empty()) words = {"KESTREL.LOAD", "KEEP", prefix};
+  std::map<std::pair<std::string_view, bool>, std::vector<std::string_view>> commands;
+  for (const auto& [prefix, streamed, by_anybody, field] : plan_.keeps) {
+    std::vector<std::string_view>& words = commands[{prefix, by_anybody}];
+    if (words.empty()) words = {"KESTREL.LOAD", by_anybody ? "KEEPANY" : "KEEP", prefix};
     words.insert(words.end(), {schema_.fields[field].name, schema_.fields[streamed].name});
   }
-  for (const auto& [prefix, words] : by_prefix) add_command(request_of(words));
+  for (const auto& [heading, words] : commands) add_command(request_of(words));
 }
 
 bool BatchText::has_room(std::size_t bytes) const {

@@ -93,6 +93,7 @@ struct KeyToClaim {
 struct Keep {
   std::string prefix;
   FieldIndex streamed = kKeyField;  ///< With the key's field, always.
+  bool by_anybody = false;          ///< An occasional publisher's writes count too.
   FieldIndex field = kKeyField;
 
   auto operator<=>(const Keep&) const = default;
