@@ -107,3 +107,16 @@ The floor of 94 ns has no digest, rights or replies. Parsing straight to packed 
 Origins have four threads each, of which the broadcaster's used one core at 2.5 million updates a second.
 
 Forwarding's own work was about an eighth of parsing's in the profile. The rest of its threads' time is gRPC's cost for each call, mostly for heartbeats. At full rate they took 0.45 core, so we left it.
+
+## Freshness on the brief's feed
+
+Nothing was built for this alone, and its targets are not met. These are single runs of `chains` at full size, with three servers and two terminals on three cores. The first build has the
+changes to models and pages, and the second also has the flat path and the rest of this entry.
+
+| Milliseconds: median, p99 | First | Second | Target |
+|---|---|---|---|
+| From sending to the air | 24, 214 | 21, 135 | |
+| From sending until readable | 38, 268 | 34, 166 | 22, 80 |
+
+The slowest 1% are the batches of 20,000 records. By arithmetic one takes 55 ms of the link at 14 bytes an update, and 14 ms to parse, which leaves 11 ms for forwarding, planning, the commit and the terminal.
+An ordinary update waits 12.5 ms for its version. A shorter interval [was measured before](server-peak.md#versions-closer-together), and lengthens every read beyond the cache.
