@@ -89,6 +89,9 @@ and passed without either change. Only their planted bugs showed that.
 | **Excuse the time in which the maker of packets has had no turn** | It is treated as a lapsed lease. One that stays stuck is still replaced, after about 3.2 s. |
 | **Keep the air from a server that applies entries as slowly** | Heartbeats say how long that takes. It cures [the known fault](bugs/takeover-among-overloaded-servers.md). |
 
+A slow broadcaster's reports are heard in spurts, so its lag swung about the 4 s limit, and each dip began the 2 s again. It reached 5.4 s with no handover.
+While the lapses go on, the count now stops only below 2 s.
+
 Neither 0.6.0 nor this build had a takeover in the runs above, so those rules rest on the simulation. Before they were added, a run with everything on one core, at 25 times what it took, had two handovers
 that they do not cover: one for a slow log, and one for an uplink that starved monitors heard badly. That run also aired almost no pages.
 

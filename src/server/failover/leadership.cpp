@@ -195,8 +195,10 @@ bool Leadership::renew(Instant lease_end, Instant now) {
 void Leadership::excuse_lapse(Instant now) {
   const bool lapsed = sender_is_held_up_ || (lease_end_ && now > *lease_end_);
   if (!lease_end_ || lapsed) sending_from(now);
+  // Its reports are heard in spurts, so while the lapses go on, a little progress does not clear it.
+  const bool still_lapses = first_late_lapse_ && now - unbroken_since_ < kLastingLead / 2;
   const bool late = std::ranges::all_of(links_, [&](const LinkHealth& link) {
-    return goes_unheard(link, now) || link.behind_by(now) > kMostBehind;
+    return goes_unheard(link, now) || link.behind_by(now) > kMostBehind / (still_lapses ? 2 : 1);
   });
   const bool mute = late && lapsed && !waited_for_log_;
   if (late && !mute) return;
