@@ -31,4 +31,13 @@ The server, the publisher, the daemon and the command shared three cores in all 
 
 What now stands in the way is processor time. The daemon took 30 s for the first scan, which is 15 µs a record, and the command 9 s to write it as CSV. A scan on a slower machine can still grow too old.
 
-The 8 aborts in 6,358 snapshots that an audit saw on a lossless link with channels were not reproduced. Those runs had takeovers and overload, and any needless wait for old values is a chance to meet either, so this may have been their cause.
+## Why snapshots aborted on a lossless link with channels
+
+An audit saw 8 such aborts in 6,358. `test_a_snapshot_outlasts_a_removal_in_a_small_channel` showed the same, with no fault, in 3 of 22 runs on crowded cores. A trace of the sender's queue of old values gave two causes.
+
+| Cause | Fix |
+|---|---|
+| A channel's part of the link followed what its old values had lately taken, so it climbed slowly from nothing. 184 kB took 10.8 to 11.8 s, and a snapshot may live only 10. | A queue asks for its whole share at once. The same bytes took 4.0 to 4.5 s. |
+| The need for old values is scaled from one version in 37. If a large removal was that version, every later report seemed to need far more than any share could carry. The plan then halved the share, and the queue was given up after 2 s. | The sender also measures what the last second's versions really took. |
+
+We did not run the audit again, so its aborts may have had other causes too.

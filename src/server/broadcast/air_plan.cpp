@@ -63,7 +63,8 @@ bool market_fits(const AirSettings& settings, const AirLoad& load) {
 double history_share(const AirSettings& settings, const AirLoad& load, double for_shares) {
   const double need = std::reduce(load.old_values_now.begin(), load.old_values_now.end());
   const bool is_needed = need > kUsualHistoryShare * for_shares;
-  const bool suffices = need <= kRaisedHistoryShare * load.link * load.history_scale;
+  const bool suffices = std::min(need, load.old_values_made.value_or(need)) <=
+                        kRaisedHistoryShare * load.link * load.history_scale;
   return settings.history_share.value_or(
       (market_fits(settings, load) || is_needed) && suffices ? kRaisedHistoryShare : kUsualHistoryShare);
 }
@@ -154,13 +155,15 @@ Outlook outlook_for(const AirSettings& settings, const AirLoad& load, const AirP
                      seconds(load.repair_window[section])};
   };
   const KeptPages quick = kept(kQuickDisk, kFirstSection);
-  const KeptPages flat = kept(kFlatDisk, kOtherSection);
+  KeptPages flat = kept(kFlatDisk, kOtherSection);
+  flat.air = std::max(flat.air - load.valued_flat_bytes / flat.period, std::min(flat.air, 1.0));
   const double room = static_cast<double>(settings.terminal_cache_bytes) - load.terminal_overhead -
-                      static_cast<double>(load.pages) * kBytesToIndexPage;
+                      static_cast<double>(load.pages) * kBytesToIndexPage - load.valued_flat_bytes;
   const double quick_span = quick.span_in(room - flat.report_bytes(0));
   const double flat_span = flat.span_in(room - quick.bytes(quick_span));
   Outlook outlook{
-      .room_for_pages = std::max(room - quick.report_bytes(quick_span) - flat.report_bytes(flat_span), 0.0),
+      .room_for_pages = std::max(
+          room + load.valued_flat_bytes - quick.report_bytes(quick_span) - flat.report_bytes(flat_span), 0.0),
       .headroom = room - quick.bytes(quick.period) - flat.bytes(flat.period) - load.disk_bytes[kRowDisk],
       .price_wait = from_seconds(quick.period - quick_span)};
   outlook.record_wait = outlook.price_wait;

@@ -25,12 +25,15 @@ struct AirLoad {
   double link = 1;
   double free = 1;  ///< What reports and their repair leave of the link.
   ByDisk<double> disk_bytes{};
+  double valued_flat_bytes = 0;   ///< Of the flat disk, what terminals keep whole for valuations.
   bool links_come_first = false;  ///< The first group holds other records' keys, and no prices.
   std::size_t pages = 0;          ///< Counted once for each group.
   BySection<double> reports{};
   BySection<double> old_values{};      ///< What airing all that a section's reports cannot undo would take.
   BySection<double> old_values_now{};  ///< The same in the last moments, which shows that a burst has ended.
-  double implied = 0;                  ///< What airing the old values of differences and masks would take.
+  /// Those two are scaled from a sample, which one large removal can inflate for long. This is measured.
+  std::optional<double> old_values_made;
+  double implied = 0;  ///< What airing the old values of differences and masks would take.
   BySection<Duration> repair_window{};
   double hot = 0;                 ///< What the hot disk takes, within its share.
   double models_and_windows = 0;  ///< What those take.

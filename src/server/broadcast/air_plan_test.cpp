@@ -19,6 +19,25 @@ AirLoad market_of(double quick_bytes, double other_bytes) {
           .terminal_overhead = 1e6};
 }
 
+TEST(AirPlan, KeepsTheShareOfOldValuesThatAreFewerThanTheirSampleSaid) {
+  AirLoad load = market_of(5e6, 20e6);
+  load.history_groups = ~GroupSet{0};
+  const double usual = plan_air({}, load).history.air;
+  load.old_values_now = {0, load.link};
+  ASSERT_LT(plan_air({}, load).history.air, usual);
+  load.old_values_made = 1000;
+  EXPECT_EQ(plan_air({}, load).history.air, usual);
+}
+
+TEST(AirPlan, PlansAWaitForWholeRecordsWithoutTheRoomThatNamesTake) {
+  AirLoad load = market_of(5e6, 185e6);
+  const Duration without = plan_air({}, load).outlook.record_wait;
+  load.valued_flat_bytes = 28e6;
+  const AirPlan plan = plan_air({}, load);
+  EXPECT_GT(plan.outlook.record_wait, without * 11 / 10);
+  EXPECT_LT(plan.outlook.record_wait, plan.periods[kFlatDisk]);
+}
+
 TEST(AirPlan, UsesAllTheFreeAirAndNeverTurnsPricesSlowerThanTheRest) {
   for (const double quick : {1e6, 10e6, 350e6}) {
     for (const double other : {0.0, 10e6, 200e6}) {

@@ -107,6 +107,18 @@ double History::backlog() const {
   return bytes;
 }
 
+std::optional<double> History::bytes_of_last_second(Instant now) const {
+  if (!sending_) return std::nullopt;
+  double bytes = 0;
+  for (auto entry = entries_.rbegin(); entry != entries_.rend() && now - entry->committed < 1s; ++entry) {
+    // The newest version is usually still being coded.
+    const bool is_late = (entry->code || entry->coding) && entry != entries_.rbegin();
+    if (is_late || entry->groups != ~GroupSet{0}) return std::nullopt;
+    bytes += static_cast<double>(entry->bytes(kFirstAiring));
+  }
+  return bytes;
+}
+
 Version History::version_at(Instant time) const {
   return oldest() + (std::ranges::upper_bound(entries_, time, {}, &Entry::committed) - entries_.begin());
 }

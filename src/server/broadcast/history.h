@@ -43,6 +43,10 @@ class History {
   std::optional<Bytes> next(Pass pass, Instant now, std::size_t target_bytes);
   /// The old values of the versions up to this one will not air any more.
   [[nodiscard]] Version airs_after() const;
+  /// What the old values of the last second's versions really take. Nothing unless it has coded them all.
+  [[nodiscard]] std::optional<double> bytes_of_last_second(Instant now) const;
+  /// The bytes that have been coded and have yet to air for the first time.
+  [[nodiscard]] double backlog() const;
 
  private:
   /// Some of one version's old values in one group, which decode alone.
@@ -75,8 +79,6 @@ class History {
 
   /// Sees to it that the entry is coded, and says whether it has been.
   bool is_coded(Entry& entry);
-  /// The bytes that have been coded and have yet to air for the first time.
-  [[nodiscard]] double backlog() const;
   /// Gives up those of the other section, then those of the first group, and only then those of the keys.
   void shorten_queue(double most_bytes, Instant now);
   /// A burst that is shorter than the delay of the second airing only puts that off.

@@ -87,6 +87,16 @@ ByDisk<double> PageDisks::take_stock(Duration elapsed, const AirSettings& settin
   return disk_bytes_;
 }
 
+double PageDisks::valued_flat_bytes(std::size_t cache_bytes) const {
+  const double room = ValuedGroups::kMostOfCache * static_cast<double>(cache_bytes);
+  double bytes = 0;
+  for (GroupSet groups = valued_.within(room, group_bytes_); groups != 0;) {
+    const GroupIndex group = take_lowest(groups);
+    if (disk_of(group) == kFlatDisk) bytes += group_bytes_[group];
+  }
+  return bytes;
+}
+
 void PageDisks::follow(const AirPlan& plan) {
   air_ = plan.disk_air;
   periods_ = plan.periods;

@@ -31,6 +31,8 @@ class PageDisks {
   /// As of the last such call.
   [[nodiscard]] const std::vector<double>& group_bytes() const { return group_bytes_; }
   [[nodiscard]] GroupSet quick_groups() const { return quick_groups_; }
+  /// As in AirLoad.
+  [[nodiscard]] double valued_flat_bytes(std::size_t cache_bytes) const;
   void follow(const AirPlan& plan);
 
   void start(const Bookmark& bookmark, Instant now);

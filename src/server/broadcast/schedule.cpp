@@ -102,6 +102,7 @@ void Schedule::replan(Instant now, const AirSettings& settings, AirLoad load, bo
     uses_[kModels].due = now - kMostLag;
 
   load.disk_bytes = disks_.take_stock(elapsed, settings);
+  load.valued_flat_bytes = disks_.valued_flat_bytes(settings.terminal_cache_bytes);
   load.links_come_first = links_come_first(store_);
   load.pages = store_.page_count() * models_.count();
   for (const Section section : kSections) {
@@ -110,6 +111,7 @@ void Schedule::replan(Instant now, const AirSettings& settings, AirLoad load, bo
     load.old_values_now[section] = recent_reports_[section].per_second() * history_.weight(section);
     load.implied += load.reports[section] * history_.implied_weight(section);
   }
+  load.old_values_made = history_.bytes_of_last_second(now);
   // A standby has no queue to tell it when they are too many.
   load.history_groups = sending && !history_.gave_up() ? plan_.history.groups : 0;
   load.hot = hot_.rate();

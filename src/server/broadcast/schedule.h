@@ -58,7 +58,11 @@ class Schedule {
   Models& models() { return models_; }
   [[nodiscard]] const Outlook& outlook() const { return plan_.outlook; }
   /// A burst of old values may outlast the changes by which they are planned.
-  [[nodiscard]] double upkeep() const { return std::max(plan_.upkeep, uses_[kHistory].meter.per_second()); }
+  /// Those that are queued want their whole share at once, as far as they would fill a second of it.
+  [[nodiscard]] double upkeep() const {
+    return std::max(
+        {plan_.upkeep, uses_[kHistory].meter.per_second(), std::min(history_.backlog(), plan_.history.air)});
+  }
   /// What it takes to air every page once. It is zero until the pages have been sized up.
   [[nodiscard]] double market_bytes() const {
     return std::reduce(disks_.group_bytes().begin(), disks_.group_bytes().end());
