@@ -115,6 +115,9 @@ class Sieves {
   void apply(Section section, const ReportRing::Entry& entry);
   /// Call when a ring skips some reports.
   void skip(Section section);
+  /// Whether a snapshot's search that is under way could use a page of keys of the first version, and not one
+  /// of the second. The later page lacks the keys that have been removed.
+  [[nodiscard]] bool need_older_keys(Version cached, Version aired) const;
   /// Has the searches that are under way given another turn soon.
   void ask_for_turn() const {
     sources_.executor([] {});
