@@ -42,6 +42,10 @@ constexpr double kQuickDiskWeightWithHeadroom = 3;
 /// Whatever their declared period, keys and prices take at least the first of these shares of the disks' air,
 /// which whole records hardly feel, and at most the second.
 constexpr std::pair kDeclaredPriceShare{0.03, 0.5};
+/// Where all the pages air within the first of these times, whole records have little to gain from slow
+/// prices, which then have at least this weight. That ends by the second.
+constexpr std::pair kShortTurnSeconds{30.0, 45.0};
+constexpr double kQuickDiskWeight = 0.8;
 
 /// The page that has waited longest has yet to air. The margin for that is half of the error that terminals
 /// allow for.
@@ -108,8 +112,12 @@ class DiskSharing {
   }
   [[nodiscard]] double declared(Duration period) const {
     const auto [least, most] = kDeclaredPriceShare;
-    return std::min(std::clamp(seconds(period), quick_ / (air_ * most), quick_ / (air_ * least)),
-                    (quick_ + rest_) / air_);
+    const double whole_turn = (quick_ + rest_) / air_;
+    const double asked =
+        std::min(std::clamp(seconds(period), quick_ / (air_ * most), quick_ / (air_ * least)), whole_turn);
+    const auto [brief, lengthy] = kShortTurnSeconds;
+    return std::lerp(std::min(asked, weighted(kQuickDiskWeight)), asked,
+                     std::clamp((whole_turn - brief) / (lengthy - brief), 0.0, 1.0));
   }
 
   /// Keys and prices never turn slower than the rest.

@@ -79,10 +79,9 @@ TEST(AirPlan, TurnsPricesInTheirDeclaredPeriodAndGivesWholeRecordsTheRest) {
 
 TEST(AirPlan, FavoursWholeRecordsWhereThereAreNoPrices) {
   AirLoad load = market_of(7e6, 66e6);
-  const AirSettings settings{.price_period = 9500ms};
-  const Duration with_prices = plan_air(settings, load).outlook.record_wait;
+  const Duration with_prices = plan_air({}, load).outlook.record_wait;
   load.links_come_first = true;
-  EXPECT_LT(plan_air(settings, load).outlook.record_wait, with_prices * 9 / 10);
+  EXPECT_LT(plan_air({}, load).outlook.record_wait, with_prices * 9 / 10);
 }
 
 TEST(AirPlan, DoesNotDependOnACacheThatTheMarketOutgrows) {
