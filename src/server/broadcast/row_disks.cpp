@@ -20,8 +20,8 @@ void RowDisks::committed(const Layout& layout, const FlatChanges& changes) {
     std::uint32_t fields = 0;
   };
   std::array<Tally, kMaxGroups> tallies;
-  for (GroupIndex group = 0; group < layout.group_count(); ++group)
-    tallies[group].fields = static_cast<std::uint32_t>(layout.fields(group).size());
+  for (std::size_t group = 0; group < layout.group_count(); ++group)
+    tallies[group].fields = static_cast<std::uint32_t>(layout.fields(static_cast<GroupIndex>(group)).size());
   for (const CellList& run : changes.runs) {
     for (const EditCell& cell : run.cells) {
       const GroupIndex group = layout.group_of(cell.field);
