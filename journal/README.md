@@ -126,7 +126,7 @@ Start with [the job and the baseline](job-and-baseline.md), then [the flat disks
 | [lone-server-forks](lone-server-forks.md) | Begin a lineage at each start of a lone server, so that an old disk never mixes two histories. | |
 | [generation-lineages](generation-lineages.md) | Begin a lineage at each start without a running quorum, so that old disks never mix two histories. | |
 | [lineages-on-air](lineages-on-air.md) | Air each lineage's name, site and ancestors, so that terminals keep their caches through a restart of all and never go back to an abandoned site. | |
-| [store-speed](store-speed.md) | Prefetch in a flat directory. An update takes 2.9 µs, where it took 6.9. | |
+| [store-speed](store-speed.md) | Prefetch in a flat directory. An update takes 2.9 µs, where it took 6.9. | In part, by [flat-path](flat-path.md) |
 | [growth](growth.md) | Share each step of a large version among threads. The feed carries 200,000 updates a second, where it carried 142,000. | |
 | [server-speed](server-speed.md) | Overlap only what needs no planned state, and hold no large report back. The engine now keeps up until the link is about full. | |
 | [server-peak](server-peak.md) | Checkpoint without copying the store, and keep versions 25 ms apart. At ten times the rate an update is readable in about 0.1 s at p99, through a checkpoint too. | In part, by [lanes](lanes.md) |
@@ -186,6 +186,7 @@ Start with [the job and the baseline](job-and-baseline.md), then [the flat disks
 | [lanes](lanes.md) | Share a version among lanes, forward plain writes in trains, and commit on demand. A version of 25,000 updates has 10 to 14 ms of serial work, and a write is readable in 10 to 12 ms. | In part, by [engine-costs](engine-costs.md) |
 | [maker-of-packets](maker-of-packets.md) | Air a report while it is applied, and turn faster the channels of the terminals that keep least. In simulated time, a 64 MB terminal on `consolidated` waits 10 s, where it waited 21. | |
 | [engine-costs](engine-costs.md) | Plan a lane in the order of its ids, send an entry's pieces together, and commit early when pipelined publishers pause. Proposing an update takes 1,740 ns for 2,520, and an entry of 2.4 MB commits in 29 ms for 48. | |
+| [flat-path](flat-path.md) | Keep keys and numbers in rows, find them by an index, and pass edits as flat cells. Planning, coding and storing an update take half the time. | |
 | [held-back-fixes](held-back-fixes.md) | Hold back the fixes that had not passed CI, and record what failed. They have since come back. | |
 | [changed-tests-0.7.0](changed-tests-0.7.0.md) | A second reader's verdict on each test that changed for 0.7.0. | |
 | [valuation-bench](valuation-bench.md) | Value portfolios where a workload has rules, and check each total in the model. Charge a sum only with earlier losses. | |
