@@ -9,12 +9,17 @@ namespace {
 
 struct ModelledFeed {
   /// Unless it `trains`, none of its jobs ever runs.
-  ModelledFeed(const std::string& second_channel, bool trains)
+  ModelledFeed(const std::string& second_channel, bool trains, bool has_seats = false)
       : stores(built(second_channel)),
         multiplex(1, 1, wire::certify(wire::KeySeed{1}, 1, wire::KeySeed{2}, 1), {}, stores,
                   [trains](const auto& job) {
                     if (trains) job();
                   }) {
+    if (has_seats) {
+      seats::SeatChange first{.master = seats::Secret{3}, .encrypts = true};
+      first.key_rate = seats::key_rate_on(2'000'000);
+      multiplex.follow_seats(seats::first_seat_state(first, {}));
+    }
     std::vector<Bytes> datagrams;
     multiplex.poll(Instant(std::chrono::hours(1)), datagrams);
   }
@@ -23,8 +28,8 @@ struct ModelledFeed {
     Schema schema = store_testing::quote_schema();
     schema.channels = {{"shares", second_channel}, {{"1", 1}}};
     store::ChannelsBuilder builder(schema);
-    for (int number = 0; number < 2000; ++number)
-      builder.add({fmt::format("{:04}", number), number, Value(), number < 1000 ? "share" : "option"});
+    for (int number = 0; number < 4000; ++number)
+      builder.add({fmt::format("{:05}", 8000 + number), number, Value(), number < 2000 ? "share" : "option"});
     return builder.finish();
   }
 
@@ -39,6 +44,14 @@ TEST(SavedModels, AreReadyInEveryChannelOfAServerThatHasOnlyJustStarted) {
   EXPECT_TRUE(models_to_save(starting.multiplex).empty());
   restore_models(starting.multiplex, saved);
   EXPECT_EQ(models_to_save(starting.multiplex), saved);
+}
+
+TEST(FirstModels, AreSharedByTheChannelsOnlyOfAFeedWithoutSeats) {
+  for (const bool has_seats : {false, true}) {
+    const ModelledFeed feed("options", true, has_seats);
+    ASSERT_FALSE(models_to_save(feed.multiplex).empty());
+    EXPECT_EQ(feed.multiplex[0].models() != feed.multiplex[1].models(), has_seats);
+  }
 }
 
 TEST(SavedModels, AreLeftAloneIfTheyAreOfAnotherSchemaOrCutShort) {
