@@ -41,3 +41,13 @@ An audit saw 8 such aborts in 6,358. `test_a_snapshot_outlasts_a_removal_in_a_sm
 | The need for old values is scaled from one version in 37. If a large removal was that version, every later report seemed to need far more than any share could carry. The plan then halved the share, and the queue was given up after 2 s. | The sender also measures what the last second's versions really took. |
 
 We did not run the audit again, so its aborts may have had other causes too.
+
+## Snapshots in the least caches
+
+Two tests of snapshots in 256 and 290 KB began to abort once the quick stream had a third of sums, and the cache was a log of rows. A trace showed the snapshot's reports given up for want of 8 to 9 KB, while the receiver held 44 to 51 KB.
+
+| Change | Result |
+|---|---|
+| Give up repair's windows first | Both still aborted. |
+| A quick disk that alone is beyond the cache keeps its former share of sums, so that its turn is no longer than before | One passed. |
+| The receiver gives up what it can spare before a snapshot is ended | By itself, the same one passed. With the row above, both did. |

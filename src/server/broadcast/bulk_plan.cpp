@@ -55,9 +55,13 @@ double window_seconds_for(const AirSettings& settings, double share, double long
 
 // In both of these, `strong` is the plan that goes by the market's size alone.
 
-/// Its window has no more sums than that plan's, since they take a terminal's memory.
-StreamPlan plan_quick_stream(const AirSettings& settings, const StreamPlan& strong) {
-  const double share = std::max(declared_sums_share(settings), kLeastPriceSums);
+/// Its window has no more sums than that plan's, since they take a terminal's memory. Where this disk alone
+/// takes more than one cache, every read waits for it, and a snapshot holds a turn's reports. So it then gets
+/// no more sums than that plan's either.
+StreamPlan plan_quick_stream(const AirSettings& settings, const StreamPlan& strong, double caches) {
+  const double beyond = std::clamp((caches - 1) / (kCachesForDeclaredSums - 1), 0.0, 1.0);
+  const double share =
+      std::max(declared_sums_share(settings), std::lerp(kLeastPriceSums, strong.loss, beyond));
   const double longest = seconds(strong.window) * std::min(strong.loss / share, 1.0);
   return {.window = from_seconds(window_seconds_for(settings, share, longest)), .loss = share};
 }
@@ -108,7 +112,9 @@ BulkPlan plan_streams(const AirSettings& settings, std::span<const wire::DiskPla
   plans[wire::kLooseStream].window_bytes = std::min(loose * spacing, wire::kMostStreamWindowBytes);
   plans[wire::kLooseStream].terminal_share = 1.0 / spacing;
   plans[wire::kFlatStream] = plan_flat_stream(settings, plans[wire::kFlatStream], caches);
-  plans[wire::kQuickStream] = plan_quick_stream(settings, plans[wire::kQuickStream]);
+  plans[wire::kQuickStream] =
+      plan_quick_stream(settings, plans[wire::kQuickStream],
+                        bytes[wire::kQuickStream] / static_cast<double>(settings.terminal_cache_bytes));
   for (const wire::BulkStream stream : {wire::kQuickStream, wire::kFlatStream}) {
     const double kept = std::min(bytes[stream], room_for_pages);
     room_for_pages -= kept;

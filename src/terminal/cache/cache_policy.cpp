@@ -363,6 +363,10 @@ std::size_t CachePolicy::held_bytes(Section section) const {
   return rings_[section].bytes_between(oldest_hold(section), rings_[section].head());
 }
 
+bool CachePolicy::has_snapshot_at_stake() const {
+  return held_bytes(kFirstSection) + held_bytes(kOtherSection) > share_of(share_, kHoldShareOverKeys);
+}
+
 void CachePolicy::give_up_holds(double share) {
   while (is_over() && held_bytes(kFirstSection) + held_bytes(kOtherSection) > share_of(share_, share)) {
     // A snapshot that reads only prices can finish without the other section.

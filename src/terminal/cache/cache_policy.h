@@ -101,6 +101,8 @@ class CachePolicy {
   [[nodiscard]] std::size_t lasting_page_bytes() const;
   /// Whether no saving can bring the terminal within its limit.
   [[nodiscard]] bool models_pass_limit() const { return reader_.memory_bytes() > cache_bytes_; }
+  /// Whether Saving::kLongRing would give up a snapshot's reports.
+  [[nodiscard]] bool has_snapshot_at_stake() const;
   [[nodiscard]] bool lacks_pages(GroupSet groups) const;
   [[nodiscard]] bool has_lately_evicted(Instant now) const;
 

@@ -24,6 +24,9 @@ enum class Saving : std::uint8_t {
   /// The rest of the groups after the first: names, and then what a total needs.
   kValuedPages,
   kFirstGroupPages,
+  /// What the receiver holds for pages that are lost or not yet whole, if the next saving would end a
+  /// snapshot.
+  kPacketsForSnapshots,
   /// The oldest reports of a long first ring. Few of them touch the keys, so most pages of keys survive.
   kLongRing,
   kKeyPages,
