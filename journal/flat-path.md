@@ -24,23 +24,23 @@ Planning still writes nothing, and every server applies what was decoded from th
     kestrel-lab stages W --seconds 2 --helpers 2
 
 Each version has 75,000 updates. `GLIBC_TUNABLES` gave huge pages and a server's settings for `malloc`. These are nanoseconds of processor time for an update, and each figure is one run.
-The last two rows and the first two figures of 0.6.0 were taken alternately.
+The first and last rows were taken alternately.
 
 | | Planning, coding and reading back | Storing | A standby's decoding | Bytes on air |
 |---|---|---|---|---|
-| 0.6.0 | 2,487, 2,260, 2,598 | 393, 357, 394 | 298, 275, 285 | 10.31 |
+| 0.6.0 | 2,487, 2,260, 2,664 | 393, 357, 414 | 298, 275, 310 | 10.31 |
 | Cells in the coder and decoder alone | 2,301 | 366 | 283 | 10.31 |
 | Everything but lessons | 1,512 | 181 | 159 | 10.31 |
-| Everything | 1,185, 1,100 | 195, 179 | 170, 159 | 10.56 |
+| Everything | 1,185, 1,100, 1,319 | 195, 179, 214 | 170, 159, 183 | 10.56 |
 
 Rows, the index and flat lanes came as one change, so only the profile parts them. Finding a key and its lane fell from about 350 ns to 160, and a lane's own work from 400 to 280.
 The heap at the end of the run was 1,950 MB, and is 1,810. With a quarter of the records and versions of 200 updates, planning fell by 27% on `market`, 28% on `memo` and 13% on `registry`. Their bytes and heaps were the same.
 
 | A version, ms: median, slowest | 0.6.0 | Now | With a core for every task: 0.6.0 | Now |
 |---|---|---|---|---|
-| Proposing | 62 to 69, 135 | 31 to 33, 104 | 14.9, 86 | 6.5, 55 |
-| Its entry | 1.4, 19 | 1.4, 16 | 1.4, 18 | 1.2, 15 |
-| Storing | 16 to 17, 30 | 7 to 8, 22 | 11.5, 33 | 4.2, 18 |
+| Proposing | 62 to 73, 150 | 31 to 37, 116 | 14.9, 86 | 6.5, 55 |
+| Its entry | 1.4, 22 | 1.4, 20 | 1.4, 18 | 1.2, 15 |
+| Storing | 16 to 18, 36 | 7 to 9, 28 | 11.5, 33 | 4.2, 18 |
 
 So the work of 25 ms of the burst needs about 100 ms of processor time, and cannot take under 12 ms before its commit is counted. It needed 210 ms and 28 ms.
 All of this is computing: the measurement has no disk or network. The slowest versions are probably the first few, which note each streamed key in a map until 131,072 are known.
