@@ -79,7 +79,11 @@ These are seconds for whole records, median and p99, on the grid at scale 0.25 w
 | Huge pages for the whole heap, by `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` | 2.08% became 2.02%, and 1.92% became 1.85%. A library cannot set it, and the pool still takes its chunks from the allocator. |
 | That the CRC was cheap | ISA-L 2.30 leaves the upper halves of the vector registers in use. A packet's CRC took 0.25 µs, and takes 0.04 once they are cleared. |
 
-An encrypted feed's terminal no longer deciphers the sums that it has no use for. That gain, and `consolidated`, were not measured.
+An encrypted feed's terminal no longer deciphers the sums that it has no use for. On encrypted `wide` at scale 0.25, with eight terminals, the whole of this work and the new air took 2.2% to 1.7%.
+`consolidated` was not measured.
+
+**That same pair of runs recovered worse from a pause of 6 s.** Whole records came back in 6.6 s at the median of seven reads, against 0.7 s, and four first reads waited 16 s against 0.1.
+No answer was wrong. Each is one run, and the servers differ too. This is not mended.
 
 ## What stands in the way
 
