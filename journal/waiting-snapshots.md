@@ -14,7 +14,8 @@ A step that waits already follows the reports for its own records. So the ring s
 | Give up any hold that passes a sixth of the cache | The worst of 68 reads fell from 65.1 to 57.3 s in a prototype. But a paused snapshot would abort, and the brief asks that it finish in a later cycle. |
 | **Give up a section's hold past a sixteenth, only while every open read of the snapshot waits** | Chosen. On `brief` the median of 80 reads was 51.4 s and the worst 52.0 s, and none of 20 paused snapshots aborted. |
 
-That is one run of the grid at a quarter of the size, before the pages' sums were thinned.
+That is one run of the grid at a quarter of the size, before the pages' sums were thinned. With thin sums, one such run of `memo` gave 46.0 s at the median and 48.6 s at worst,
+and none of 20 paused snapshots aborted. An earlier run with thin sums and no cap, of other reads, gave 46.5 and 50.9 s.
 
 A snapshot's first step, a piece of a scan and a snapshot that names a time keep their reports, since they are sure to go on or cannot be tried again.
 The cost is that a third step which asks for new whole records aborts, if the second had to wait that long. `with_snapshot` then tries again, with the first two steps' records in hand.
