@@ -83,7 +83,8 @@ An encrypted feed's terminal no longer deciphers the sums that it has no use for
 `consolidated` was not measured.
 
 **That same pair of runs recovered worse from a pause of 6 s.** Whole records came back in 6.6 s at the median of seven reads, against 0.7 s, and four first reads waited 16 s against 0.1.
-No answer was wrong. Each is one run, and the servers differ too. This is not mended.
+No answer was wrong. Each is one run. The old terminal on the new air took 0.3 s, and at most 0.7. The new terminal on the old air took 1.1 s, and at most 8.3.
+So the cause is probably in the terminal. It has not been traced or mended.
 
 ## What stands in the way
 
