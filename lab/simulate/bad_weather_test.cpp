@@ -11,6 +11,7 @@ struct Forecast {
   double loss = 0.01;
   Duration fade{};
   Duration every = 1s;
+  std::uint64_t seed = 2;
 };
 
 /// Each is counted from the start of the read.
@@ -23,7 +24,7 @@ struct Course {
 Course first_read(const FeedSizes& sizes, const Forecast& weather, Duration most) {
   NoisyFeed feed(sizes);
   feed.run(20s);
-  feed.loses = [&, sky = Dice(2, 0)]() mutable {
+  feed.loses = [&, sky = Dice(weather.seed, 0)]() mutable {
     return sky.chance(weather.loss) || feed.now % weather.every < weather.fade;
   };
   core::Query query;
@@ -75,6 +76,14 @@ TEST(BadWeather, AReadEndsLateAtTwiceThatLoss) {
   const std::optional<Duration> usual = first_read(kBusy, {}, 2min).ended;
   ASSERT_TRUE(usual);
   EXPECT_TRUE(first_read(kBusy, {.loss = 0.15}, 8 * *usual).ended);
+}
+
+// One read can end by luck, between two reports that are given up.
+TEST(BadWeather, AReadEndsAtTwiceThatLossWhicheverPacketsItTakes) {
+  const std::optional<Duration> usual = first_read(kBusy, {}, 2min).ended;
+  ASSERT_TRUE(usual);
+  for (std::uint64_t seed = 3; seed < 9; ++seed)
+    EXPECT_TRUE(first_read(kBusy, {.loss = 0.15, .seed = seed}, 8 * *usual).ended) << seed;
 }
 
 TEST(BadWeather, AReadEndsUnderHeavySteadyLoss) { expect_no_end(kBusy, {.loss = 0.3}); }

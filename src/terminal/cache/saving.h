@@ -24,9 +24,9 @@ enum class Saving : std::uint8_t {
   /// The rest of the groups after the first: names, and then what a total needs.
   kValuedPages,
   kFirstGroupPages,
-  /// What the receiver holds for pages that are lost or not yet whole, if the next saving would end a
-  /// snapshot.
-  kPacketsForSnapshots,
+  /// What the receiver holds for pages that are lost or not yet whole, if the next savings would end a
+  /// snapshot, or take the reports with which a lost one is being mended.
+  kUnsolvedPages,
   /// The oldest reports of a long first ring. Few of them touch the keys, so most pages of keys survive.
   kLongRing,
   kKeyPages,

@@ -364,8 +364,8 @@ void Tuner::give_up(Saving saving, std::size_t bytes, Instant now) {
   if (saving == Saving::kArrivingPackets) {
     reports_.shed();
     receiver_.shrink(receiver_.memory_bytes() - std::min(bytes, receiver_.memory_bytes()));
-  } else if (cache_ && saving == Saving::kPacketsForSnapshots) {
-    if (cache_->policy().has_snapshot_at_stake())
+  } else if (cache_ && saving == Saving::kUnsolvedPages) {
+    if (cache_->policy().has_snapshot_at_stake() || reports_.wants_repair())
       receiver_.shrink(receiver_.memory_bytes() - std::min(bytes, receiver_.memory_bytes()));
   } else if (saving == Saving::kNewReports) {
     receiver_.drop_new_reports();
