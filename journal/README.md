@@ -27,6 +27,7 @@ Start with [the job and the baseline](job-and-baseline.md), then [the flat disks
 | [flat-disks](flat-disks.md) | Air two flat disks, and let the terminal evict what airs next. The wait grows in proportion to what does not fit, where it had a cliff. | When to recode, by recoding |
 | [live-code](live-code.md) | Air what is far beyond the cache as one code that reports patch. `brief` waits 48 s where pages wait 53, and 67 s at 20% loss, where they fail. | no-live-code |
 | [live-code-by-default](live-code-by-default.md) | Let the planner choose the live code, and account for the air and the cache. `brief` waits 44 s at the median and 48 at worst, from 52. | no-live-code |
+| [reports-before-pages](reports-before-pages.md) | In a full cache, give up unsolved pages before the reports that repair needs. At 15% loss all of 48 reads end, where half did. | |
 | [no-live-code](no-live-code.md) | Delete the live code. It suited only records like `brief`'s, though it bore fades better than pages do. | |
 | [valued-groups](valued-groups.md) | Keep all that a valuation reads, and let no total wait for a name that is only shown. | |
 | [log-of-rows](log-of-rows.md) | Keep pages in the rows that brought them, and work sums out only for a hole. `wide` fell from 2.1% of a core to 1.9%, which misses the aim of 1.5%. | |

@@ -44,3 +44,17 @@ The rest are as strict or stricter. That includes `voters.pml`, whose excused st
 | The stories of a very slow disk and of a full one | They had come to pause the lagging server where they killed it, which avoided the new wait for an operator. The kill is back as a second case of each. The full disk's passes after `replace`, though that command reports no quorum. The slow one is an expected failure. No second reader saw these. |
 | `test_a_relay_does_not_vouch_for_the_start_of_a_loss` | It demands that each acknowledged write be readable within 10 s, until one is held back. A model found it as strict on false acknowledgements. It now passes a false vouch that repair makes good in time. |
 | The audit's publishers | Each sends a batch however short its branch. A model found that as strict. |
+
+## The changes that came with the speed work
+
+A model tester that changed no test read every change to an existing test, fuzzer and planted bug from 30f9d16f to a3c888b6. The tests and nine planted bugs of the live code went with it, and the expected failures of mended faults became plain tests.
+It found the rest as strict or stricter, but for these.
+
+| Check | What changed | Verdict |
+|---|---|---|
+| `LatePages.ServeAScanAtTheirFirstAiringAfterAGap` | Whole records may use the time that the scan left. Their latest moment is the same. | Looser. A trace showed that they can take 5.9 s by the disks' phase, where the old bound was 5 s. |
+| Two tests of pinned valuations that wait for names | Their files now have names. | Narrowed on purpose, since a name that is only shown is no longer awaited. |
+| `test_a_large_portfolio_is_sorted_searched_and_kept` | One click waits until its panel is shown. | Slightly looser. The failure that led to it was on crowded cores, and was not reproduced. |
+| `Bulk.SolvesForPagesThatTheCacheHasDropped` | The callback that it counted is gone. | It no longer proves that cached rows were used. |
+| `Bulk.AnEarlierManifestThatEndsAfterTheFirstGivesNoWrongFrame` | It sends for 22 s, not 20, to lose as many rows beside more sums. | Its workload changed, and its checks are as strict. |
+| `OwnFade.NorDoesAReportThatIsLostInEverySecond` | It has two more periods of fades. | The first period passes or fails by the air's timing, so it stays inside the expected failure. |
