@@ -24,6 +24,10 @@ constexpr std::size_t kPassedReportDivisor = 3;
 constexpr Duration kLongestEarliness = 6s;
 constexpr std::size_t kEarlyPagesDivisor = 8;
 
+/// While a report awaits repair, lost pages keep this part of a full cache. With less, a short fade costs a
+/// turn. See journal/reports-before-pages.md.
+constexpr std::size_t kUnsolvedPagesDivisor = 3;
+
 constexpr Duration kLongestBeaconInterval = 2s;
 /// A beacon may wait behind a block of reports, and at the usual interval one may be lost.
 constexpr Duration kBeaconGrace = 800ms;
@@ -365,8 +369,13 @@ void Tuner::give_up(Saving saving, std::size_t bytes, Instant now) {
     reports_.shed();
     receiver_.shrink(receiver_.memory_bytes() - std::min(bytes, receiver_.memory_bytes()));
   } else if (cache_ && saving == Saving::kUnsolvedPages) {
-    if (cache_->policy().has_snapshot_at_stake() || reports_.wants_repair())
-      receiver_.shrink(receiver_.memory_bytes() - std::min(bytes, receiver_.memory_bytes()));
+    const std::size_t enough = receiver_.memory_bytes() - std::min(bytes, receiver_.memory_bytes());
+    const std::size_t beside_repair = share_ / kUnsolvedPagesDivisor;
+    if (cache_->policy().has_snapshot_at_stake()) {
+      receiver_.shrink(enough);
+    } else if (reports_.wants_repair() && receiver_.memory_bytes() > beside_repair) {
+      receiver_.shrink(std::max(enough, beside_repair));
+    }
   } else if (saving == Saving::kNewReports) {
     receiver_.drop_new_reports();
   } else if (cache_ && saving == Saving::kPageRepair) {
