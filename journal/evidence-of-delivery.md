@@ -23,6 +23,21 @@ It gives the version that it has in both sections. After a skip it gives none un
 A witness that waits for pages still counts as hearing. Otherwise the monitors' group would be withheld, and the air handed over, just while the pages must turn.
 The cost is that restarting a destination's only witness refuses writes for a turn.
 
+## A witness on a small channel
+
+A terminal counts a stream's losses up to 200 rows late, so that repair has had its time, and leaves out as many after a start or a long fade. A channel of 100 records airs a few rows in a turn.
+A model tester found that a new witness then gave no version for minutes. Once the counts did move, they told of turns before the skip: in simulated time a witness vouched after 7 s for a write whose page a filter still dropped.
+
+| Option | Outcome |
+|---|---|
+| Take a turn with no counted bytes for one with no loss | It would vouch under a filter. Not built. |
+| Count the rows sooner on a slow stream | One page that is always dropped can be under half of the bytes, and would then pass for ordinary loss. Not built. |
+| Ask whether the cache holds every page | A witness's cache need not have room for them. Not built. |
+| Tick off each page that comes after the skip, if its model is known | Chosen for channels whose pages take under 1 MB. The witness still waits for a turn, and then for the last of the pages. |
+
+The tester's channel now has a version after 2 s, where it had none in 45 s. A page that is lost for good, or comes before its model, costs a small channel another turn.
+Larger channels, and those with a disk of rows, still go by the losses. The megabyte is reasoned from 200 rows of 1,400 bytes in each of the two streams of pages, and not measured.
+
 ## A relay's loss
 
 A lost datagram at the start of a filter looks the same as ordinary loss, and only what follows tells them apart. So the relay counts the reports of each channel, and the keys.

@@ -34,6 +34,12 @@ ModelNumber PageReader::number_of(GroupIndex group, wire::ModelId id) {
   return static_cast<ModelNumber>(found - models_.begin());
 }
 
+bool PageReader::can_decode(const wire::PageFrame& page) const {
+  return page.coded.empty() || std::ranges::any_of(models_, [&](const Model& model) {
+           return model.codec && model.id == page.model && model.group == page.group;
+         });
+}
+
 bool PageReader::learn(const Schema& schema, const wire::ModelFrame& frame) {
   if (frame.group >= layout_.group_count()) return false;
   Model& model = models_[number_of(frame.group, wire::model_id(frame.group, frame.model))];

@@ -55,6 +55,7 @@ class HeardChannel final : TunerListener {
  private:
   void on_commit(const Commit& commit) override;
   void on_applied(Version version) override { reads_.reached(version, *tuner_.cache()); }
+  void on_page(const wire::PageFrame& page) override { reloads_.take(page, tuner_.beacon()); }
 
   [[nodiscard]] ReadLoad read_load() const {
     return {reads_.memory_bytes(), reads_.unwatched_keys(), !pins_.empty()};

@@ -66,5 +66,37 @@ TEST(WholeVersion, CoversNoSkippedReportBeforeItsPagesHaveCome) {
   EXPECT_TRUE(rig.read({.keys = keys}, kOnAirDeadline)) << rig.pending.reason;
 }
 
+TEST(WholeVersion, ComesWithinTwoCyclesOnATinyChannel) {
+  Rig rig(noisy_store(100, 0));
+  const auto status = [&] { return rig.terminal->channel_statuses(rig.now).front(); };
+  rig.run(20s);
+  rig.power_on();
+  rig.run(2 * kMinCycle);
+  EXPECT_GT(status().whole_version, 0);
+  EXPECT_EQ(status().cycle, kMinCycle);
+}
+
+TEST(WholeVersion, WaitsForTheOnePageOfATinyChannelThatAFilterTakes) {
+  Rig rig(noisy_store(100, 0));
+  const auto whole_version = [&] { return rig.terminal->channel_statuses(rig.now).front().whole_version; };
+  rig.run(10min);
+  ASSERT_GT(whole_version(), 0);
+
+  const std::vector<std::string> keys = rig.some_keys(20, 100);
+  std::vector<Command> renamings;
+  for (const std::string& key : keys) renamings.push_back(set_name(key, noise(rig.random, 200)));
+  rig.drops = [](ByteView datagram) { return datagram.size() > 1400; };
+  rig.commit_now(renamings);
+  const Version renamed = rig.store.version();
+  for (int second = 0; second < 120; ++second, rig.run(1s)) ASSERT_LT(whole_version(), renamed) << second;
+  ASSERT_TRUE(rig.status().all_groups_live);
+  ASSERT_FALSE(rig.read({.keys = keys}, 2 * kMinCycle));
+
+  rig.drops = [](ByteView) { return false; };
+  rig.run(2 * kMinCycle);
+  EXPECT_GE(whole_version(), renamed);
+  EXPECT_TRUE(rig.read({.keys = keys}, 0s)) << rig.pending.reason;
+}
+
 }  // namespace
 }  // namespace kestrel::terminal_testing

@@ -11,6 +11,8 @@ class ReloadWatch {
   /// `skipped` is the newest version whose report the terminal lacks for good.
   void observe(Version skipped, const wire::ReceiverCounters& counters, const wire::BeaconFrame& beacon,
                Instant now);
+  /// Takes a page that has come and can be decoded.
+  void take(const wire::PageFrame& page, const wire::BeaconFrame& beacon);
   /// Whether the slowest disk has turned since then, and so often that hardly a page can have failed to come.
   [[nodiscard]] bool has_made_up_for(Version skipped) const { return skipped == made_up_for_; }
 
@@ -23,7 +25,12 @@ class ReloadWatch {
     Duration heard_for{};
   };
 
+  [[nodiscard]] bool has_every_page_come(const wire::BeaconFrame& beacon) const;
+
   Turn turn_;
+  /// On a small channel, by group and page: the slots before this one have come since the skip.
+  std::vector<std::vector<std::uint16_t>> slots_come_;
+  PageNumber closed_pages_ = 0;
   Version made_up_for_ = 0;
   std::uint64_t blocks_ = 0;
   Instant last_block_;

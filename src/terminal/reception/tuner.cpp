@@ -240,6 +240,7 @@ void Tuner::take_deferred() {
 void Tuner::take_values(const wire::Frame& frame, Instant arrival) {
   const auto* page = std::get_if<wire::PageFrame>(&frame);
   const auto* rows = std::get_if<wire::RowsFrame>(&frame);
+  if (page != nullptr && cache_->reader().can_decode(*page)) listener_.on_page(*page);
   if ((page == nullptr || cache_->take(*page)) && (rows == nullptr || cache_->take(*rows))) return;
   if (deferred_.memory_bytes() <= settings_.cache_bytes / 32 + kMaxFrameBytes)
     deferred_.push(frame, 0, arrival);

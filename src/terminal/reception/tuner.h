@@ -16,6 +16,8 @@ class TunerListener {
   virtual void on_commit(const Commit& commit) = 0;
   /// Either section has taken this version. For the first, that follows on_commit().
   virtual void on_applied(Version version) = 0;
+  /// A page has come that can be decoded, whether or not the cache keeps it.
+  virtual void on_page(const wire::PageFrame& page) = 0;
 };
 
 /// What the open reads mean for the cache.
