@@ -82,9 +82,35 @@ These are seconds for whole records, median and p99, on the grid at scale 0.25 w
 An encrypted feed's terminal no longer deciphers the sums that it has no use for. On encrypted `wide` at scale 0.25, with eight terminals, the whole of this work and the new air took 2.2% to 1.7%.
 `consolidated` was not measured.
 
-**That same pair of runs recovered worse from a pause of 6 s.** Whole records came back in 6.6 s at the median of seven reads, against 0.7 s, and four first reads waited 16 s against 0.1.
-No answer was wrong. Each is one run. The old terminal on the new air took 0.3 s, and at most 0.7. The new terminal on the old air took 1.1 s, and at most 8.3.
-So the cause is probably in the terminal. It has not been traced or mended.
+## Recovery from a stall
+
+That same pair of runs recovered worse from a pause of 6 s. Whole records came back in 6.6 s at the median of seven reads, against 0.7 s, and four first reads waited 16 s against 0.1.
+The old terminal on the new air took 0.3 s, and at most 0.7. The new terminal on the old air took 1.1 s, and at most 8.3.
+
+**The cause is older than the log.** That market is just beyond its cache of 16 MB, so a terminal always lacks the pages that air soonest. In the pause its socket keeps the oldest pages and drops the last 0.5 MB or so.
+The backlog makes the cache whole. The terminal then evicted the pages after the last that it had heard, which were the very ones that had been dropped. They came by repair after several seconds, or else a turn later.
+The old terminal did the same. The log leaves about 170 of 9,616 pages out where the old terminal left 80, which gives a read more chances to need one.
+
+Now a terminal that has not run for a second reckons how far the disk has turned since its backlog's last page, and evicts from 0.3 s beyond that. It stops when a page comes that arrived after the stall.
+In simulated time, with 3 s of pages dropped, a read of 500 records fell from 22.5 s to 0.7 (`stall_test.cpp`).
+
+These are all the runs on encrypted `wide` at scale 0.25, in seconds. Each has eight terminals on the new air, and seven to ten reads after a gap. They shared three cores with compilers and with each other,
+and all but one of the first seven wrote a trace. No answer was wrong.
+
+| Terminal | Whole records after a gap, median and longest | The longest of four first reads |
+|---|---|---|
+| Before the log | 0.3, 0.5; 0.8, 1.0; 0.3, 0.8 | 21.7; 29.8; 2.1 |
+| With the log | 1.1, 5.3; 1.5, 4.5; 0.1, 1.0; 0.3, 1.1 | 1.8; 16.8; 16.1; 24.8 |
+| Reckoning even before the backlog is taken, which evicts pages that it will not bring | 2.0, 2.1; 0.2, 1.5 | 2.4; 2.0 |
+| **Reckoning from the backlog** | 0.4, 0.8; 1.4, 2.2; 1.5, 2.3 | 2.0; 2.0; 2.4 |
+
+So the long waits have gone from these runs, but **the usual wait after a gap can still be a second or so longer than before the log**. The pages that the log leaves out probably account for that.
+
+The traces showed two more things, which are not mended.
+
+- One stall counts as a shortage of time for up to 2.4 s, in which long sums go unused. Old and new terminals alike mended only a part of the dropped rows.
+- Two of 48 terminals, one old and one new, lost their whole backlog of pages. That made the wait of 24.8 s, and perhaps that of 21.7. The bench's weather can hand over a delayed page among the reports,
+  and a late terminal then takes the two for one buffer and drops its pages. That is the probable cause, from reading the code.
 
 ## What stands in the way
 

@@ -269,7 +269,7 @@ void CachePolicy::evict(GroupSet groups, OwnMarket::Claim claim, Instant now) {
       first = pages_.table(take_lowest(left)).first_between(page, first);
     return first;
   };
-  const PageNumber next = disks_.next_page_of_any(groups);
+  const PageNumber next = disks_.next_page_of_any(groups, unheard_);
   int evicted = 0;
   // Pages share their chunks with those that aired beside them, which may be staying.
   const std::size_t most_waste = pages_.wasted_bytes() + share_of(cache_bytes_, kWasteShare);

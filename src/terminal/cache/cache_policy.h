@@ -63,6 +63,8 @@ class CachePolicy {
 
   /// No recoding starts while this is set.
   void set_short_of_time(bool is_short) { short_of_time_ = is_short; }
+  /// For how long pages have aired since the last that was heard, if a stall may have lost them.
+  void set_unheard(Duration span) { unheard_ = span; }
   /// Those of these groups that fit are evicted only just before the first group.
   void keep_for_valuations(const ValuedGroups& groups) { valued_ = groups; }
   /// What they take, if this channel had the whole cache.
@@ -179,6 +181,7 @@ class CachePolicy {
   std::vector<WaitingSnapshot> waiting_;
   BySection<double> lag_{};  ///< In versions: how late pages have lately come.
   bool short_of_time_ = false;
+  Duration unheard_{};
   std::array<std::size_t, 3> claimed_bytes_{};
   Instant weighed_;
   Instant tidied_;

@@ -58,8 +58,9 @@ class HeardDisks {
   [[nodiscard]] bool is_located(GroupIndex group) const { return groups_[group].version != 0; }
   [[nodiscard]] PageNumber next_page(GroupIndex group) const { return groups_[group].next_page; }
   /// The first page that none of these groups of one disk has just aired. A group whose last frame was lost
-  /// seems to be behind the others, and some may air as rows instead, or not have begun.
-  [[nodiscard]] PageNumber next_page_of_any(GroupSet groups) const {
+  /// seems to be behind the others, and some may air as rows instead, or not have begun. The disk has turned
+  /// on for `unheard` since.
+  [[nodiscard]] PageNumber next_page_of_any(GroupSet groups, Duration unheard = {}) const {
     std::optional<GroupIndex> furthest;
     while (groups != 0) {
       const GroupIndex group = take_lowest(groups);
@@ -67,7 +68,11 @@ class HeardDisks {
           (!furthest || turns_until(*furthest, next_page(group) - 1) < 0.5))
         furthest = group;
     }
-    return furthest ? next_page(*furthest) : 0;
+    if (!furthest) return 0;
+    const Duration period = plan(*furthest).period;
+    if (unheard <= Duration() || period <= Duration()) return next_page(*furthest);
+    const auto passed = static_cast<PageNumber>(page_count_ * seconds(unheard % period) / seconds(period));
+    return (next_page(*furthest) + passed) % page_count_;
   }
   /// The share of its disk's period until a page next airs.
   [[nodiscard]] double turns_until(GroupIndex group, PageNumber page) const {

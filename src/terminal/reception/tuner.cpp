@@ -28,6 +28,12 @@ constexpr std::size_t kEarlyPagesDivisor = 8;
 /// turn. See journal/reports-before-pages.md.
 constexpr std::size_t kUnsolvedPagesDivisor = 3;
 
+/// A terminal that is running advances several times in this long.
+constexpr Duration kLeastStall = 1s;
+/// A disk's pace is uneven. To take it for further on than it is costs a read this long, and the opposite
+/// costs it a turn.
+constexpr Duration kDiskLead = 300ms;
+
 constexpr Duration kLongestBeaconInterval = 2s;
 /// A beacon may wait behind a block of reports, and at the usual interval one may be lost.
 constexpr Duration kBeaconGrace = 800ms;
@@ -193,6 +199,7 @@ void Tuner::take_frame(const wire::Frame& frame, const wire::Block& block) {
   // Old values may name a field whose beacon was lost.
   const auto* history = std::get_if<wire::HistoryFrame>(&frame);
   if (history != nullptr && block.label.schema_version <= cache_->schema()->version) cache_->take(*history);
+  if (std::holds_alternative<wire::PageFrame>(frame)) last_page_ = std::max(last_page_, block.arrival);
   if (!puts_off(frame, block.arrival)) take_values(frame, block.arrival);
 }
 
@@ -315,7 +322,13 @@ void Tuner::advance(Instant now, const ReadLoad& reads) {
   const bool is_lit = std::exchange(has_new_datagram_, false) || now - last_datagram_ <= kDark;
   is_whole_ = cache_ && !reads.pinned && gap(now) == Gap::kNone &&
               !cache_->policy().lacks_pages(cache_->layout().all_groups());
+  if (const Instant before = std::exchange(advanced_, now).value_or(now); now - before > kLeastStall)
+    stall_ = {before, now};
   if (!cache_) return;
+  // A full socket keeps the oldest pages and drops the newest, so those after a backlog are not the next to
+  // air.
+  const bool is_in_backlog = last_page_ > stall_.first && last_page_ < stall_.second;
+  cache_->policy().set_unheard(is_in_backlog ? now - last_page_ + kDiskLead : Duration());
   guarded(now, [&] {
     check_gap(now);
     for (const Section section : kSections) {

@@ -181,8 +181,11 @@ class Tuner {
   BySection<bool> begun_{};  ///< Whether it has ever been.
   Instant last_report_;      ///< When the latest version came.
   Instant last_datagram_;
-  bool has_new_datagram_ = false;  ///< Since the last advance().
-  bool is_whole_ = false;          ///< It then had every page, and neither a gap nor a snapshot.
+  Instant last_page_;
+  std::optional<Instant> advanced_;
+  std::pair<Instant, Instant> stall_;  ///< When the latest began and ended.
+  bool has_new_datagram_ = false;      ///< Since the last advance().
+  bool is_whole_ = false;              ///< It then had every page, and neither a gap nor a snapshot.
   std::optional<Instant> newer_coding_;
   Instant passed_at_;
   std::size_t passed_bytes_ = 0;
