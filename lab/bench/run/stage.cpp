@@ -117,11 +117,14 @@ void Stage::finish() {
   publishers_->request_stop();
   desks_.reset();
   publishers_time_ = publishers_->finish();
+  // P1 asks every channel to air the last version, and a batch waits only for those that it touches.
+  const recording::Time last_version_aired = recording::now() + 1s;
   own_time_ += recording::usage_of(getpid()).processor;
   for (auto& trouble : publisher::record_read_backs(servers_.addresses(), layout_,
                                                     publishers_->changed_keys(), publisher_log_)) {
     record_trouble(std::move(trouble));
   }
+  std::this_thread::sleep_for(last_version_aired - recording::now());
   if (recording::now() - link_.last_carried() > 5s) record_trouble("the air was silent at the end");
 }
 
