@@ -58,3 +58,7 @@ It found the rest as strict or stricter, but for these.
 | `Bulk.SolvesForPagesThatTheCacheHasDropped` | The callback that it counted is gone. | It no longer proves that cached rows were used. |
 | `Bulk.AnEarlierManifestThatEndsAfterTheFirstGivesNoWrongFrame` | It sends for 22 s, not 20, to lose as many rows beside more sums. | Its workload changed, and its checks are as strict. |
 | `OwnFade.NorDoesAReportThatIsLostInEverySecond` | It has two more periods of fades. | The first period passes or fails by the air's timing, so it stays inside the expected failure. |
+
+The bench's test of skewed channels once raised P1 for the last version of its run. That version's batches touched two channels, which had aired it. The third may hold an empty report for 300 ms,
+and the servers were stopped 0.1 s after the acknowledgement. The tap now listens for a second more, and the checker is unchanged. A second model confirmed the cause, and found the check as strict.
+A last report that takes from 1 to 10 s would still raise a false alarm.
