@@ -64,3 +64,96 @@ Queuing is summed over a process's threads. A terminal sleeps for the rest, wait
 - **A valuation on `brief` waits for the air for no good reason.** Its prices are there in 5 ms, and it then waits a turn for fields that the cache has evicted.
 - **A valuation on `market` computes** for 32 ms, which is seven times a read of its prices.
 - **`wide` with 1,000 has a tail of queuing.** The machine was 9 to 28% idle, and the slowest tenth met no more gaps, faults or snapshots than the rest. Terminals queued for 3.5 times as long as they ran, since one batch of packets wakes many at once.
+
+## After the speed work of 0.7.0
+
+Release 0.6.0 (bfdabda4) and 2ffdb78f took turns on 32 quiet cores, three times each, at full size. No run broke a promise or refused a write.
+Later commits changed what a full cache gives up, and are not in these figures. Both builds played workloads from the later generator, through the later scripts.
+
+    lab/measure/scripts/crowd.py wide --terminals 1000 --seconds 120 --tail-seconds 40 --kill-broadcaster-at 90 --late-share 0.3
+    taskset -c 0-15 lab/measure/scripts/crowd.py memo --terminals 100 --seconds 120 --tail-seconds 80 --kill-broadcaster-at 90 --late-share 0.3
+    taskset -c 16-27 lab/measure/scripts/crowd.py brief --valuations --terminals 70 --seconds 120 --tail-seconds 40 --kill-broadcaster-at 90 --late-share 0.3
+    taskset -c 28-31 lab/measure/scripts/valuation_waits.sh build/kestrel build/kestrel-lab brief 1
+
+`wide` ran alone, and the other three ran side by side. `--lab` named each build's bench. For `memo` and the valued `brief`, `--generator` named a wrapper that added `--seed` 7501, 7502 and 7503 in turn.
+The bench of 0.6.0 has no valuations, so only the later `memo` runs had that neighbour. Their cores also waited longer for the host: 274, 167 and 64 core seconds, against 17 to 19.
+The last command has one server, no loss and no kill.
+
+Each cell has the three runs in order, in seconds. The bench of 0.6.0 gives no 90%, and we did not keep its counts or its last reads.
+
+| Run | Phase | Build | Count | Limit | Half | 90% | 99% | Last |
+|---|---|---|---|---|---|---|---|---|
+| `memo`, 100 | Prices from power-on | 0.6.0 | | 1.2 | 7.5, 3.8, 14.9 | | 16.2, 15.9, 16.7 | |
+| | | After | 16, 17, 17 | | 2.5, 4.1, 15.3 | 15.4, 15.6, 16.1 | 16.5, 16.5, 16.3 | 16.5, 16.5, 16.3 |
+| | Whole records from power-on | 0.6.0 | | 41 | 75.2, 74.3, 74.3 | | 76.1, 75.6, 75.5 | |
+| | | After | 12, 11, 12 | | 66.5, 65.1, 64.7 | 70.8, 65.4, 65.6 | 72.3, 67.3, 66.0 | 72.3, 67.3, 66.0 |
+| | New prices | 0.6.0 | | 0.001 | 0.0046, 0.0040, 0.0048 | | 0.014, 0.029, 0.012 | |
+| | | After | 222, 194, 167 | | 0.0059, 0.0058, 0.0046 | 0.011, 0.010, 0.0075 | 0.021, 0.023, 0.012 | 0.023, 0.025, 0.014 |
+| | **New whole records** | 0.6.0 | | 29 | 54.9, 55.1, 55.1 | | 56.4, 56.0, 56.2 | |
+| | | After | 213, 190, 184 | | **46.9, 47.6, 46.9** | 48.0, 48.2, 47.6 | **84, 91, 110** | **Never, 94, never** |
+| `brief`, 70, valued | A valuation from power-on | After | 20, 21, 20 | 1.2 | 15.2, 15.4, 15.1 | 16.3, 15.5, 15.4 | 16.4, 15.7, 15.9 | 16.4, 15.7, 15.9 |
+| | **A new valuation** | After | 270, 300, 273 | 0.001 | **0.032, 0.026, 0.024** | 0.055, 0.041, 0.039 | 0.108, 0.092, 0.077 | 0.15, 0.12, 0.10 |
+| `brief`, `kestrel value` | From power-on | 0.6.0 | 1 | 1.2 | | | | 59.1, 58.8, 58.7 |
+| | | After | 1 | | | | | 15.1, 14.9, 15.1 |
+| | Tuned in | 0.6.0 | 5 | 0.001 | 42.7, 42.4, 42.7 | | | 43.1, 43.0, 43.1 |
+| | | After | 5 | | 0.056, 0.048, 0.046 | | | 0.070, 0.055, 0.047 |
+| `wide`, 1,000 | Prices from power-on | 0.6.0 | | | 15.8, 14.6, 14.7 | | 38.2, 28.2, 31.0 | |
+| | | After | 206 | | 15.0, 15.0, 15.1 | 15.7, 15.8, 15.8 | 16.2, 16.2, 16.1 | 16.3, 19.1, 22.8 |
+| | Whole records from power-on | 0.6.0 | | | 30.7, 21.9, 22.0 | | 57.2, 41.0, 43.2 | |
+| | | After | 88 | | 26.0, 26.0, 26.1 | 26.9, 26.7, 27.0 | 27.4, 27.3, 28.1 | 27.4, 27.3, 28.1 |
+| | New prices | 0.6.0 | | 0.001 | 0.019, 0.011, 0.015 | | 0.50, 0.25, 0.41 | |
+| | | After | 2,010 | | 0.0074, 0.0078, 0.0071 | 0.015, 0.017, 0.014 | 0.099, 0.078, 0.074 | 0.40, 0.61, 0.19 |
+| | **New whole records** | 0.6.0 | | | 0.069, 0.035, 0.048 | | 0.91, 0.39, 0.78 | |
+| | | After | 2,220 | | 0.028, 0.029, 0.026 | 0.055, 0.062, 0.054 | **0.24, 0.21, 0.16** | 0.85, 0.59, 0.46 |
+
+The next table gives the percent of a core for one process, as the range of the three runs. A terminal writes under 5 kB/s to disk. The disk's column is the sum for a server and its etcd.
+
+| Run | Build | A terminal: computing, kernel, queued | A server: the same | Its etcd: the same | Their disk, MB/s | The bench's link, in the kernel |
+|---|---|---|---|---|---|---|
+| `memo`, 100 | 0.6.0 | 3.9–4.3, 1.1–1.2, 10–12 | 35–43, 14–20, 45–62 | 8–10, 9–10, 31–35 | 7.0–7.3 | 25–28 |
+| | After | 3.1–3.3, 0.7–0.8, 5.8–6.9 | 39–41, 18–21, 55–61 | 9, 9–10, 30–33 | 6.8–7.1 | 22–24 |
+| `brief`, 70, valued | After | 3.6–4.0, 0.7–0.8, 6.0–7.3 | 35–41, 15–21, 48–66 | Not kept | 3.8–4.1 without etcd | 19–21 |
+| `wide`, 1,000 | 0.6.0 | 2.0–2.1, 0.3–0.5, 8.5–15 | 34–36, 18, 65–74 | 11, 9–10, 44–58 | 3.8–4.0 | 55–63 |
+| | After | 1.5–1.6, 0.3, 2.0–2.4 | 32–36, 18–21, 53–61 | 10–11, 10–11, 37–38 | 4.0–4.1 | 55–57 |
+
+### The targets
+
+Waits are at the 99%. A target also needs an answer age under 1 s, and we did not keep that figure. A terminal's processor time and memory include the bench's own loss model and recording.
+
+| What | Target | 0.6.0 | After | Verdict |
+|---|---|---|---|---|
+| New whole records on `memo` | 47 s | 56.4, 56.0, 56.2 | 84, 91, 110 | **Missed, and worse than 0.6.0** |
+| The same from power-on | 63 s | 76, 76, 76 | 72, 67, 66 | Missed |
+| A valuation through the library | 10 ms | | 108, 92, 77 | Missed |
+| The whole command, slowest of five | 50 ms | 43 s | 70, 55, 47 | Hit in one run of three |
+| A valuation from power-on, at 1% loss | 17 s | | 16.4, 15.7, 15.9 | Hit |
+| `wide` with 1,000: whole records | 50 ms | 914, 389, 780 | 241, 211, 160 | Missed |
+| Its prices | 20 ms | 500, 254, 411 | 99, 78, 74 | Missed |
+| Its machine's idle share, under full load | A third | 6–16%, 11–28%, 11–24% | 21–37%, 24–39%, 25–38% | Missed narrowly |
+| A terminal's share of a core on `wide` | 1.5% | 2.9, 2.7, 2.7 | 2.3, 2.2, 2.2 | Missed |
+| The same on `memo` | 2.5% | 6.0, 5.4, 5.8 | 4.4, 4.3, 4.2 | Missed |
+| Its peak memory in the crowd of `wide` | 85 MB | 94, 92, 93 | 89, 88, 91 | Missed |
+| The same on `memo` | 80 MB | 89, 90, 88 | 86, 88, 86 | Missed |
+| Send to readable on `memo`: median; 99% | 22; 40 ms | 35, 31, 34; 92, 82, 85 | 34, 32, 31; 118, 80, 72 | Missed |
+| Broadcaster lost, to new versions, on `memo` | 0.7 s | 0.61, 0.71, 0.65 | 0.67, 0.75, 0.59 | Hit in two runs of three |
+| The same on the valued `brief` | 0.7 s | | 0.61, 0.63, 1.0 | Hit in two runs of three |
+| The same on `wide`, with up to 0.25 s in which nobody asked | 0.7 s | 0.85, 0.89, 0.96 | 1.11, 0.91, 0.87 | Not shown |
+
+We did not measure `consolidated`, `memo` or `brief` with 1,000 terminals, or the reads beside Redis.
+
+### Why the last were last
+
+- **`memo` is 8 s quicker for nine reads in ten, and has a tail that 0.6.0 had not.** Its 99% is about a whole further turn, and two runs ended with a read still open, 80 s or more after it was due.
+  The slowest tenth spent 1.8 to 2.1 s in gaps, against 1.2 to 1.3 s for the rest, and 63 to 82% of them met the kill, against 42 to 50%.
+  Parity fell from 20.1% of the air to 12.6%, and the largest group of fields rose from 46% to 53%. Terminals gave up 6, 7 and 16 gaps, where they had given up 3, 2 and 6. We did not trace the slow reads to any of these.
+- **A valuation no longer waits for the air.** Its slowest tenth spent at most 20 ms in gaps on average, and none met the kill. Terminals queued for about 1.5 times as long as they ran, on 12 cores shared with the servers.
+- **Standing portfolios on the valued `brief` had a 99% of 39, 41 and 41 s.** We have no such run of 0.6.0, and did not look for the cause. On `memo` that figure fell from 12 to 13 s, to 1.7 to 4.8 s.
+- **`wide` with 1,000 queues a quarter as long or less.** The kernel dropped no datagram at a terminal, where it had dropped 1,275, 33 and 582. In the third later run the bench's own link lost packets for want of time.
+  The slowest tenth spent under 1 ms in gaps on average, and at most 1% of them met the kill. So the tail is not the air's, and we take it to be the queuing that remains.
+- **Whole records from power-on on `wide` have a slower median,** 26 s against 22 s in two of the three runs of 0.6.0. Their 99% is much better.
+
+### What now stands in the way
+
+- On `memo`, the reads that take a further turn come first. The median is already at the target, so the rest can only come from the air's shares.
+- A valuation's median is 24 to 32 ms, so the usual case must become three times quicker before its tail matters.
+- On `wide`, a terminal still computes for twice the 0.74% that hearing the link takes, and the machine is only about 30% idle.
