@@ -147,7 +147,7 @@ We did not measure `consolidated`, `memo` or `brief` with 1,000 terminals, or th
   The slowest tenth spent 1.8 to 2.1 s in gaps, against 1.2 to 1.3 s for the rest, and 63 to 82% of them met the kill, against 42 to 50%.
   Parity fell from 20.1% of the air to 12.6%, and the largest group of fields rose from 46% to 53%. Terminals gave up 6, 7 and 16 gaps, where they had given up 3, 2 and 6. We did not trace the slow reads to any of these.
 - **A valuation no longer waits for the air.** Its slowest tenth spent at most 20 ms in gaps on average, and none met the kill. Terminals queued for about 1.5 times as long as they ran, on 12 cores shared with the servers.
-- **Standing portfolios on the valued `brief` had a 99% of 39, 41 and 41 s.** We have no such run of 0.6.0, and did not look for the cause. On `memo` that figure fell from 12 to 13 s, to 1.7 to 4.8 s.
+- **Standing portfolios on the valued `brief` had a 99% of 39, 41 and 41 s.** At dbdbcb66, with 200 terminals, it was 0.03 s. We did not look for the cause. On `memo` that figure fell from 12 to 13 s, to 1.7 to 4.8 s.
 - **`wide` with 1,000 queues a quarter as long or less.** The kernel dropped no datagram at a terminal, where it had dropped 1,275, 33 and 582. In the third later run the bench's own link lost packets for want of time.
   The slowest tenth spent under 1 ms in gaps on average, and at most 1% of them met the kill. So the tail is not the air's, and we take it to be the queuing that remains.
 - **Whole records from power-on on `wide` have a slower median,** 26 s against 22 s in two of the three runs of 0.6.0. Their 99% is much better.
