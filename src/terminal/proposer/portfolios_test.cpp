@@ -109,11 +109,53 @@ TEST(Portfolios, AShortWithNoMarkIsAskedAboutAfterEachTradeInIt) {
   EXPECT_EQ(desk.value("Symbol,Qty / AAA,30 / BBB,5"), "400 USD");
 }
 
+TEST(Portfolios, ASignThatTheFileLacksHoldsOnlyForTheAmountThatWasShown) {
+  for (const auto& [row, choice, other] : {std::tuple("Margin,,{}", "owed USD", "cash USD"),
+                                           {"CASH,{},", "owed USD", "cash USD"},
+                                           {"CASH,0,{}", "owed USD", "cash USD"},
+                                           {"AAA,{1},", "times -1", "count"}}) {
+    SCOPED_TRACE(row);
+    Desk desk = named_desk();
+    const auto file = [&](int shares, int amount) {
+      const std::string line = fmt::format(fmt::runtime(row), amount, amount / 10);
+      return fmt::format("Symbol,Qty,Value / CCC,{},{} / {}\n", shares, 100 * shares, line);
+    };
+    ASSERT_EQ(desk.confirm(file(10, 300), {{"line 3", choice}}), "700 USD");
+    EXPECT_EQ(desk.value(file(20, 300)), "1700 USD");
+    EXPECT_EQ(desk.value(file(10, 200)), "unconfirmed 800 USD");
+    EXPECT_THAT(desk.open(), ElementsAre("line 3"));
+    EXPECT_EQ(desk.confirm(file(10, 200), {{"line 3", choice}}), "800 USD");
+    EXPECT_EQ(desk.confirm(file(10, 300)), "'line 3' is still open");
+    EXPECT_EQ(desk.confirm(file(10, 100), {{"line 3", other}}), "1100 USD");
+    EXPECT_EQ(desk.value(file(10, 200)), "1200 USD");
+  }
+}
+
+TEST(Portfolios, AnAnswerOnOneDebtSettlesNoOtherWithItsWords) {
+  Desk desk = named_desk();
+  const std::string start = "Symbol,Qty,Value / CCC,10,1000 / ";
+  ASSERT_EQ(
+      desk.confirm(start + "Margin,,100 / Margin,,200", {{"line 3", "owed USD"}, {"line 4", "owed USD"}}),
+      "700 USD");
+  EXPECT_EQ(desk.confirm(start + "Margin,,110 / Margin,,210", {{"line 3", "owed USD"}}),
+            "'line 4' is still open");
+}
+
+TEST(Portfolios, ADebtThatTheFileMarksMayChange) {
+  Desk desk = named_desk();
+  const std::string start = "Instr,Pos,Dir / MSFT,10,Long / AAA,1,Short / CASH,";
+  ASSERT_EQ(desk.confirm(start + "1000,Short", {{"Dir:Short", "minus"}, {"line 4", "owed USD"}}), "2990 USD");
+  EXPECT_EQ(desk.value(start + "900,Short"), "3090 USD");
+  EXPECT_EQ(desk.confirm(start + "900,Long"), "'line 4' is still open");
+}
+
 TEST(Portfolios, AMinusEndsWithItsShort) {
-  for (const auto& [choice, total] : {std::pair("count", "400 USD"), {"minus", "200 USD"}}) {
+  for (const auto& [first, choice, total] : {std::tuple("minus", "count", "400 USD"),
+                                             {"minus", "minus", "200 USD"},
+                                             {"times -1", "count", "400 USD"}}) {
     Desk desk = named_desk();
     const std::string both = "Symbol,Qty / AAA,30 / BBB,5";
-    ASSERT_EQ(desk.confirm(both, {{"line 3", "minus"}}), "200 USD");
+    ASSERT_EQ(desk.confirm(both, {{"line 3", first}}), "200 USD");
     EXPECT_EQ(desk.value("Symbol,Qty / AAA,30"), "unconfirmed 300 USD");
     EXPECT_THAT(desk.last.portfolio->assumed, Contains("The short in 'BBB' is closed."));
     EXPECT_EQ(desk.confirm("Symbol,Qty / AAA,30"), "300 USD");

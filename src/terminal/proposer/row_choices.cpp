@@ -199,10 +199,12 @@ void join_choices_on_rows_alike(Draft& draft) {
   join_groups(draft.layout.rows, *draft.reading);
   join_groups(draft.layout.row_aliases, *draft.reading);
   for (const RowReading& use : draft.reading->rows) {
-    const auto own = use.has_own_rule ? draft.layout.rows.find(use.own_key()) : draft.layout.rows.end();
-    // The file does not show this sign, so it cannot show whether a trade has turned it.
-    if (own != draft.layout.rows.end() && use.identity && own->second.effect == Effect::kMinus)
-      draft.layout.rows.erase(use.group_key());
+    const auto own = use.has_own_rule ? own_choice_in(draft.layout.rows, use) : draft.layout.rows.end();
+    if (own == draft.layout.rows.end()) continue;
+    // The file need not show these signs, so it cannot show whether they have turned. The amount is kept.
+    if (own->second.effect == Effect::kOwed || own->second.makes_short())
+      draft.layout.rows.emplace(use.own_key(), own->second);
+    if (use.identity && own->second.effect == Effect::kMinus) draft.layout.rows.erase(use.group_key());
   }
 }
 

@@ -13,11 +13,15 @@ struct Negated {
   bool is_cash = false;
 };
 
-/// The value, line or title that negates the row. Empty if nothing does, or only a choice on this very
-/// quantity.
-std::string negator_of(const Draft& draft, std::size_t index) {
+/// With the sign that the file gives it. Cash with no quantity is worth its value.
+double written_amount(const RowReading& use) {
+  const double quantity = use.quantity ? use.quantity->approximate() : 0;
+  return quantity == 0 && (!use.quantity || use.effect == Effect::kCash) ? use.value.value_or(0) : quantity;
+}
+
+/// The row's word in a column of sides, if that negates it.
+std::string negating_side_of(const Draft& draft, std::size_t index) {
   const RowReading& use = draft.reading->rows[index];
-  if (use.effect != Effect::kMinus && use.effect != Effect::kCash) return {};
   const std::vector<Column>& columns = draft.table_of(use).columns;
   for (std::size_t number = 0; number < columns.size(); ++number) {
     if (columns[number].role != Role::kListed) continue;
@@ -25,6 +29,15 @@ std::string negator_of(const Draft& draft, std::size_t index) {
                                         draft.reading->decimal_mark);
     if (rule != nullptr && rule->effect == Effect::kMinus) return columns[number].header + ":" + key;
   }
+  return {};
+}
+
+/// The value, line or title that negates the row. Empty if nothing does, or only a choice on this very
+/// quantity.
+std::string negator_of(const Draft& draft, std::size_t index) {
+  const RowReading& use = draft.reading->rows[index];
+  if (use.effect != Effect::kMinus && use.effect != Effect::kCash) return {};
+  if (std::string side = negating_side_of(draft, index); !side.empty()) return side;
   if (const Rule* rule = rule_of(draft.layout, use); rule != nullptr && rule->effect == Effect::kOwed)
     return use.own_key().wording;
   return use.effect == Effect::kMinus && use.is_in_section ? Rule{Effect::kMinusBelow}.text() : "";
@@ -41,7 +54,7 @@ std::map<std::string, Negated> negated_rows(const Draft& draft) {
       rows.is_cash = use.effect == Effect::kCash;
       if (amount != 0) (amount > 0 ? rows.plain : rows.with_minus).push_back(index);
     };
-    add(negator_of(draft, index), use.quantity ? use.quantity->approximate() : use.value.value_or(0));
+    add(negator_of(draft, index), written_amount(use));
     const std::vector<Column>& columns = draft.table_of(use).columns;
     for (std::size_t number = 0; number < columns.size(); ++number) {
       if (columns[number].role != Role::kSubtract) continue;
@@ -52,9 +65,26 @@ std::map<std::string, Negated> negated_rows(const Draft& draft) {
   return negated;
 }
 
+/// A file that does not show a sign cannot show that it has turned, so the one that its owner supplied holds
+/// only for the amount that was shown.
+void doubt_supplied_signs(Draft& draft) {
+  for (std::size_t index = 0; index < draft.reading->rows.size(); ++index) {
+    const RowReading& use = draft.reading->rows[index];
+    const auto saved = own_choice_in(draft.base.rows, use);
+    if (!use.holding || saved == draft.base.rows.end() || saved->first == use.own_key()) continue;
+    const Rule& rule = saved->second;
+    const bool is_unmarked_debt =
+        rule.effect == Effect::kOwed && written_amount(use) > 0 && negating_side_of(draft, index).empty();
+    if (is_unmarked_debt || rule.makes_short())
+      reopen_row(draft, index,
+                 "its amount has changed, and the file does not show its sign. Is it the same?");
+  }
+}
+
 }  // namespace
 
 void doubt_signs(Draft& draft) {
+  doubt_supplied_signs(draft);
   for (const auto& [negator, rows] : negated_rows(draft)) {
     const std::string plus = negator + " positive";
     const std::string minus = negator + " negative";

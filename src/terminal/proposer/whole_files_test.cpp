@@ -165,6 +165,14 @@ TEST(WholeFiles, ThoseOfTheTrialsReachTheirTotalsAndTheNextDaysNeedNoStep) {
     Desk desk = files[day].new_desk();
     desk.file.portfolio = files[day].name;
     EXPECT_EQ(files[day].under_true_layout(desk), files[day].total) << files[day].name;
+    if (next.notes.contains("asks")) {
+      EXPECT_EQ(desk.value(next.text), "unconfirmed " + next.total) << next.name;
+      std::vector<Question> open = desk.questions();
+      std::erase_if(open, [](const Question& question) { return !question.blocks(); });
+      ASSERT_EQ(open.size(), 1U) << next.name;
+      EXPECT_EQ(open[0].id + "=" + open[0].assumed, next.note("asks"));
+      EXPECT_EQ(desk.confirm(next.text, {{open[0].id, open[0].assumed}}), next.total) << next.name;
+    }
     EXPECT_EQ(desk.value(next.text), next.total)
         << next.name << ": " << testing::PrintToString(desk.last.portfolio->assumed);
   }

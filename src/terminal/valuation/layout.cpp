@@ -29,6 +29,11 @@ bool Rule::holds_something() const {
   return effect == kCount || effect == kMinus || effect == kTimes || effect == kCash || effect == kOwed;
 }
 
+bool Rule::makes_short() const {
+  return effect == Effect::kMinus ||
+         (effect == Effect::kTimes && Amount::parse(argument).value_or(Amount()).sign() < 0);
+}
+
 std::optional<Effect> Rule::effect_below() const {
   using enum Effect;
   if (effect == kMinusBelow) return kMinus;

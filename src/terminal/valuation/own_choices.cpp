@@ -202,7 +202,7 @@ void note_untried_titles(Layout& layout, const Layout& base, const Reading& read
 std::vector<RowIdentity> closed_shorts(const Layout& layout, const Reading& reading) {
   std::vector<RowIdentity> shorts;
   for (const auto& [row, rule] : layout.rows) {
-    if (rule.effect == Effect::kMinus && !row.symbol.empty() && row.portfolio == reading.portfolio &&
+    if (rule.makes_short() && !row.symbol.empty() && row.portfolio == reading.portfolio &&
         row.quantity != kClosed)
       shorts.push_back(row);
   }
@@ -284,9 +284,9 @@ void mark_own_choices(Layout& layout, const Layout& base, const Sheet& sheet, co
   }
   note_untried_titles(layout, base, reading);
   for (RowIdentity row : closed_shorts(layout, reading)) {
-    layout.rows.erase(row);
+    const Rule rule = layout.rows.extract(row).mapped();
     row.quantity = kClosed;
-    layout.rows[row] = {Effect::kMinus};
+    layout.rows[row] = rule;
   }
   forget_owner(layout.asks, reading.portfolio);
   mark(layout, base, reading.portfolio);
@@ -327,9 +327,11 @@ void drop_outgrown_values(Layout& layout, const Sheet& sheet, const std::string&
 }
 
 void tell_of_outgrown_choices(const Layout& layout, const Sheet& sheet, Reading& reading) {
-  for (const RowIdentity& row : closed_shorts(layout, reading))
+  std::set<std::string> closed;
+  for (const RowIdentity& row : closed_shorts(layout, reading)) closed.insert(row.symbol);
+  for (const std::string& symbol : closed)
     reading.news.push_back(
-        {News::Kind::kMissingLine, 0, "The short in " + in_quotes(row.symbol) + " is closed."});
+        {News::Kind::kMissingLine, 0, "The short in " + in_quotes(symbol) + " is closed."});
   if (layout.untried.empty()) return;
   for_each_title(layout, reading, [&](std::size_t index, const Rule& rule, const Section& below) {
     if (below.has_rows && below.shows(rule) && layout.untried.contains(trial_of(reading.rows[index], rule)))

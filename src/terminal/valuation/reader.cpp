@@ -191,8 +191,10 @@ class Reader {
     const bool is_holding = use.quantity && !is_blank(cell(Role::kSymbol));
     use.line_key = wording_of(row(), is_holding ? table_->find(Role::kSymbol) : std::nullopt);
     RowIdentity& key = is_holding ? use.identity.emplace() : use.line_identity;
+    // Cash may have a quantity of zero, and its amount as its value.
+    const bool is_amount = is_holding && (use.quantity->sign() != 0 || !has_value());
     key = {std::string(is_holding ? cell(Role::kSymbol) : ""), use.line_key,
-           is_holding ? use.quantity->text() : folded(csv::line_text(row().cells))};
+           is_amount ? use.quantity->text() : folded(csv::line_text(row().cells))};
     key.portfolio = reading_.portfolio;
     key.earlier = likes_[joined(use.line_key, key.quantity)]++;
     // Lines of one wording on several days, such as an opening and a closing balance, have a choice each.
@@ -373,6 +375,11 @@ class Reader {
   [[nodiscard]] std::optional<Figure> value_figure() const {
     const std::optional<Figure> value = figure(Role::kValue);
     return value ? value : figure(Role::kConvertedValue);
+  }
+
+  [[nodiscard]] bool has_value() const {
+    const std::optional<Figure> value = value_figure();
+    return value && value->amount.sign() != 0;
   }
 
   /// Of a line whose amount is not in its column.
