@@ -113,14 +113,14 @@ def test_a_later_file_gets_the_choices_of_its_name_and_inherits_no_name(page):
     page.pick("Line 3", "owed USD")
     page.name("Fund <b>A")
     page.confirm("4,300.00")
-    page.choose("#holdings", "Symbol,Shares\nAAPL,60\nCASH,800\n")
-    page.shows_unconfirmed("6,800.00")
+    page.choose("#holdings", "Symbol,Shares\nAAPL,60\nCASH,700\n")
+    page.shows_unconfirmed("6,700.00")
     assert page.is_open("Line 3") and page.find("#portfolio-name").get_attribute("value") == ""
     assert page.find("#portfolio-names option").get_attribute("value") == "Fund <b>A"
     page.name("Fund <b>A")
-    page.shows("5,200.00")
+    page.shows("5,300.00")
     page.reload("saved copy")
-    page.shows("5,200.00")
+    page.shows("5,300.00")
 
 
 def test_two_rows_of_one_symbol_have_an_alias_each(page):
