@@ -1,7 +1,6 @@
 // Reports that are cut short on their way to everybody, beyond what repair mends, and are then sent again.
 #include <gtest/gtest.h>
 
-#include "expected_failure.h"
 #include "lab/simulate/story.h"
 
 namespace kestrel::lab::simulate {
@@ -13,8 +12,9 @@ class SmallWindowFeed {
   static constexpr std::size_t kCacheBytes = 640'000;
   static constexpr std::size_t kNotes = 600;
 
-  explicit SmallWindowFeed(std::size_t notes_in_batch = 60, Duration delay = {})
-      : usual_notes(notes_in_batch), monitor_delay(delay) {
+  explicit SmallWindowFeed(std::size_t notes_in_batch = 60, Duration delay = {},
+                           std::size_t cache = kCacheBytes)
+      : usual_notes(notes_in_batch), monitor_delay(delay), cache_bytes(cache) {
     run(15s);
   }
 
@@ -40,10 +40,11 @@ class SmallWindowFeed {
 
   std::size_t usual_notes;
   Duration monitor_delay;
+  std::size_t cache_bytes;
   Dice dice{1, 0};
   Time now{};
   Exchange exchange{dice.fork(),
-                    {.rate_bits_per_second = 4'000'000, .terminal_cache_bytes = kCacheBytes},
+                    {.rate_bits_per_second = 4'000'000, .terminal_cache_bytes = cache_bytes},
                     {.version = 1,
                      .fields = {{.name = "key"},
                                 {.name = "bid", .type = FieldType::kInt},
@@ -52,7 +53,7 @@ class SmallWindowFeed {
                     rows(),
                     [this](const Chronicle&) { return notes(usual_notes); },
                     {.monitor_delay = monitor_delay}};
-  SimulatedTerminal desk{dice.fork(), exchange.truth(), desk_settings(kCacheBytes, {}), {}, {}};
+  SimulatedTerminal desk{dice.fork(), exchange.truth(), desk_settings(cache_bytes, {}), {}, {}};
 
  private:
   static std::string key_of(std::size_t number) { return fmt::format("K{:05}", number); }
@@ -117,7 +118,33 @@ TEST(LateReplay, IsAwaitedThoughTheReportsBehindTheHoleOutgrowTheCache) {
   feed.publish_much();
   feed.publish_much();
   feed.cut_every_server_from_the_air(400ms);
-  expect_failure("given up", [&] { EXPECT_EQ(feed.gaps_abandoned(), 0) << "they were given up"; });
+  EXPECT_EQ(feed.gaps_abandoned(), 0);
+}
+
+TEST(LateReplay, BringsWhatTerminalsDroppedThoughItIsCutShortToo) {
+  for (const Duration between : {1400ms, 2200ms}) {
+    SmallWindowFeed feed(60, 600ms);
+    feed.publish_much();
+    feed.run(100ms);
+    feed.publish_much();
+    feed.publish_much();
+    feed.cut_every_server_from_the_air(400ms);
+    feed.run(between);
+    feed.cut_every_server_from_the_air(400ms);
+    EXPECT_EQ(feed.gaps_abandoned(), 0) << seconds(between) << " s between the cuts";
+  }
+}
+
+TEST(LateReplay, IsAwaitedByATerminalThatHasOnlyJustBegunToListen) {
+  for (const Duration listened : {600ms, 900ms}) {
+    SmallWindowFeed feed(10, {}, 8'000'000);
+    feed.desk.restart(Disk::kEmpty, feed.now);
+    feed.run(listened);
+    feed.publish_much();
+    feed.exchange.cluster().storm(1, feed.now + 1500ms);
+    feed.cut_every_server_from_the_air(400ms);
+    EXPECT_EQ(feed.gaps_abandoned(), 0) << seconds(listened) << " s";
+  }
 }
 
 }  // namespace

@@ -32,6 +32,7 @@ void ReportReceiver::take(const wire::Frame& frame, const wire::Block& block) {
     take(*repair, block);
   } else if (const auto* beacon = std::get_if<wire::BeaconFrame>(&frame)) {
     learn_of(beacon->version, block.arrival);
+    last_beacon_ = std::max(last_beacon_, block.arrival);
   }
 }
 
@@ -133,6 +134,25 @@ std::optional<Duration> ReportReceiver::repair_time(Section section) const {
   if (lacking == 0) return Duration::zero();
   if (!lacking || recent_packets_[section] < 1) return std::nullopt;
   return from_seconds(static_cast<double>(*lacking) * recent_seconds_ / recent_packets_[section]);
+}
+
+std::size_t ReportReceiver::waiting_bytes() const {
+  return streams_[kFirstSection].waiting_bytes() + streams_[kOtherSection].waiting_bytes();
+}
+
+std::optional<std::pair<Section, Version>> ReportReceiver::drop_for_replay(bool is_promised, Instant now) {
+  const auto awaits_replay = [&](ReportStream& stream) {
+    return stream.is_at_hole() && (is_promised || stream.is_refilling(now));
+  };
+  if (std::ranges::none_of(streams_, awaits_replay)) return std::nullopt;
+  const auto first = streams_[kFirstSection].longest_held();
+  const auto other = streams_[kOtherSection].longest_held();
+  const bool is_first = first && (!other || *first < *other);
+  const auto& longest = is_first ? first : other;
+  if (!longest) return std::nullopt;
+  const Section section = is_first ? kFirstSection : kOtherSection;
+  streams_[section].drop(longest->second);
+  return std::pair(section, longest->second);
 }
 
 bool ReportReceiver::use(const Role& role, const wire::RowPacket& packet) {

@@ -25,6 +25,12 @@ class ReportReceiver {
   [[nodiscard]] Instant last_news() const { return last_news_; }
   /// About how long repair needs to bring a section up to date. Nothing if it cannot.
   [[nodiscard]] std::optional<Duration> repair_time(Section section) const;
+  [[nodiscard]] Instant last_beacon() const { return last_beacon_; }
+  /// What both streams hold past their cursors.
+  [[nodiscard]] std::size_t waiting_bytes() const;
+  /// Drops a section of the report that has waited longest behind a hole, if a replay is promised or under
+  /// way. That brings every report from the hole on. Says which.
+  std::optional<std::pair<Section, Version>> drop_for_replay(bool is_promised, Instant now);
   /// Drops the packets that wait for their block.
   void shed() {
     rows_.give_way();
@@ -88,6 +94,7 @@ class ReportReceiver {
   Reach furthest_;      ///< That any part has had.
   Reach furthest_row_;  ///< That any row has had.
   Instant last_news_;
+  Instant last_beacon_;
   /// The packets that recent frames have announced, and the seconds that those took. Both fade with time.
   BySection<double> recent_packets_{};
   double recent_seconds_ = 0;

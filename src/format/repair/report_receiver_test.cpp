@@ -307,6 +307,27 @@ TEST_F(Repair, WaitsForAPromisedReplayButNotWithoutMemory) {
   EXPECT_EQ(stream().taken(), bodies.size());
 }
 
+TEST_F(Repair, TakesBackFromAReplayWhatItDroppedThoughThePromiseHasEnded) {
+  least_body = most_body = 4000;
+  sender.packets = 0;
+  sender.window_versions = 1;
+  patience.replay_pending = true;
+  run(10);
+  std::vector<Aired> replay{next()};
+  while (replay.size() < 100) {
+    hear(replay.emplace_back(next()));
+    while (receiver.waiting_bytes() > 40'000) ASSERT_TRUE(receiver.drop_for_replay(true, now));
+    ASSERT_LT(stream().memory_bytes(), 120'000);
+  }
+  EXPECT_FALSE(receiver.drop_for_replay(false, now));
+  for (const Aired& aired : replay) {
+    now += kInterval;
+    hear(aired);
+    patience.replay_pending = false;
+  }
+  EXPECT_EQ(missing(), 0);
+}
+
 TEST_F(Repair, WaitsLongerForAPromisedReplayWhileReportsAreLostButNotForEver) {
   sender.packets = 0;
   sender.window_versions = 1;

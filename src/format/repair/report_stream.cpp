@@ -36,7 +36,7 @@ void ReportStream::change_stream(const wire::ReportFrame& frame) {
   id_ = frame.stream;
   window_ = short_window_ = {};
   summed_ = 0;
-  starts_.clear();
+  forget_starts();
   newest_ = {};
   damaged_ = false;
   // Otherwise the reports that this receiver lacks may still be at the new stream's start.
@@ -52,13 +52,19 @@ void ReportStream::take(const wire::ReportFrame& frame, Epoch epoch, Instant arr
   epoch_ = std::max(epoch_, epoch);
   const Position start = decoder_->buffer().position_of(frame.offset);
   decoder_->write(start + frame.at, frame.bytes);
-  const bool is_new =
-      start > cursor_ && starts_.try_emplace(frame.version, Start{start, frame.size, arrival}).second;
-  if (is_new && !starts_.contains(frame.version - 1)) {
-    earlier_calm_ = calm();
-    last_loss_ = arrival;
+  const Start heard{start, frame.size, arrival, arrival};
+  if (start > cursor_) {
+    const auto [noted, is_new] = starts_.try_emplace(frame.version, heard);
+    if (is_new && !starts_.contains(frame.version - 1)) {
+      earlier_calm_ = calm();
+      last_loss_ = arrival;
+    }
+    if (!noted->second.held) {
+      noted->second.held = arrival;
+      dropped_bytes_ -= noted->second.size;
+    }
   }
-  if (newest_.size == 0 || start > newest_.position) newest_ = {start, frame.size, arrival};
+  if (newest_.size == 0 || start > newest_.position) newest_ = heard;
   if (start == cursor_) advanced_ = arrival;
 }
 
@@ -190,30 +196,70 @@ Duration ReportStream::calm() const {
   return spell >= kLeastCalm ? earlier_calm_ + spell : earlier_calm_;
 }
 
+void ReportStream::forget_passed_starts() {
+  for (; !starts_.empty() && starts_.begin()->second.position <= cursor_; starts_.erase(starts_.begin())) {
+    if (!starts_.begin()->second.held) dropped_bytes_ -= starts_.begin()->second.size;
+  }
+}
+
+void ReportStream::forget_starts() {
+  starts_.clear();
+  dropped_bytes_ = 0;
+}
+
+bool ReportStream::is_refilling(Instant now) const {
+  return awaited() <= dropped_through_ && now - advanced_ <= kWaitForLateReport;
+}
+
+// What a replay has just brought is held last, so that a loss in it does not undo it.
+std::optional<std::pair<Instant, Version>> ReportStream::longest_held() const {
+  std::optional<std::pair<Instant, Version>> longest;
+  for (const auto& [version, start] : starts_) {
+    if (!start.held || start.position <= cursor_ || version == starts_.rbegin()->first) continue;
+    if (!longest || *start.held < longest->first) longest = {*start.held, version};
+  }
+  return longest;
+}
+
+void ReportStream::drop(Version version) {
+  Start& start = starts_.at(version);
+  start.held.reset();
+  checked_.reset();
+  dropped_bytes_ += start.size;
+  dropped_through_ = std::max(dropped_through_, version);
+  decoder_->forget(start.position, start.position + start.size);
+}
+
 bool ReportStream::give_up(const Patience& patience, Instant now) {
-  while (!starts_.empty() && starts_.begin()->second.position <= cursor_) starts_.erase(starts_.begin());
+  forget_passed_starts();
   // A whole report that has not been taken waits for the other section's, or for a schema.
   if (starts_.empty() || (next() && !patience.out_of_memory)) return false;
-  const auto [resumes, size, noticed] = starts_.begin()->second;
+  const Instant noticed = starts_.begin()->second.heard;
   const Duration waited = now - std::max(noticed, advanced_);
   const Duration followed = taken_ == 0 ? Duration() : advanced_ - began_;
+  // The servers promise a replay late where they count on repair, whose window a new listener lacks.
+  const bool may_be_helped = followed >= patience.least_to_lose
+                                 ? repairable()
+                                 : taken_ > 0 && patience.last_beacon - noticed <= kUnheardForTooLong;
   // A replay cannot get through a deep fade either, so that wait runs only as fast as reports are heard.
   const Version sent = starts_.rbegin()->first - starts_.begin()->first + 1;
   const double share_heard = static_cast<double>(starts_.size()) / static_cast<double>(sent);
   const Duration for_replay = calm() <= kLongestWaitForReplay ? kLongestWaitInLoss : kLongestWaitForReplay;
-  const bool hopeful =
-      now - noticed <= kWaitForLateReport ||
-      (followed >= patience.least_to_lose && repairable() && waited <= patience.for_repair) ||
-      (patience.replay_pending && waited * share_heard <= for_replay);
+  const bool hopeful = now - noticed <= kWaitForLateReport || is_refilling(now) ||
+                       (may_be_helped && waited <= patience.for_repair) ||
+                       (patience.replay_pending && waited * share_heard <= for_replay);
   if (hopeful && !patience.out_of_memory) return false;
   // In heavy loss the equations may need longer than the reports can wait, and would then never be enough.
   if (patience.out_of_memory && decoder_->equation_bytes() > waiting_bytes() / 3)
     decoder_->forget_equations();
-  cursor_ = resumes;
-  resumed_at_ = starts_.begin()->first;
+  const auto resumes =
+      std::ranges::find_if(starts_, [](const auto& each) { return each.second.held.has_value(); });
+  cursor_ = resumes->second.position;
+  resumed_at_ = resumes->first;
   given_up_at_ = now;
   damaged_ = false;
   if (!patience.replay_pending) pass_hopeless_holes(now);
+  forget_passed_starts();
   return true;
 }
 
@@ -228,7 +274,7 @@ void ReportStream::excuse(Duration silence) {
 void ReportStream::pass_newest(Instant now) {
   if (newest_bytes() == 0) return;
   decoder_->forget_equations();
-  starts_.clear();
+  forget_starts();
   cursor_ = newest_.position + newest_.size;
   given_up_at_ = now;
   damaged_ = false;
@@ -247,7 +293,8 @@ Position ReportStream::window_start() const {
 std::size_t ReportStream::waiting_bytes() const {
   if (starts_.empty()) return 0;
   const Position first = std::max(starts_.begin()->second.position, cursor_);
-  return static_cast<std::size_t>(std::max<Position>(starts_.rbegin()->second.position - first, 0));
+  const Position span = starts_.rbegin()->second.position - first;
+  return static_cast<std::size_t>(std::max<Position>(span - static_cast<Position>(dropped_bytes_), 0));
 }
 
 void ReportStream::discard_before(Position position) {
@@ -255,7 +302,7 @@ void ReportStream::discard_before(Position position) {
 }
 
 std::size_t ReportStream::memory_bytes() const {
-  constexpr std::size_t kBytesPerStart = 64;
+  constexpr std::size_t kBytesPerStart = 80;
   return (decoder_ ? decoder_->memory_bytes() : 0) + starts_.size() * kBytesPerStart;
 }
 

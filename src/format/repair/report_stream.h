@@ -23,7 +23,9 @@ struct Patience {
   Duration for_repair{};        ///< While repair may still bring it.
   bool replay_pending = false;  ///< The servers will send it again.
   bool out_of_memory = false;   ///< Nothing more may be held behind it.
-  Duration least_to_lose{};  ///< A stream that has been followed for less than this does not wait for repair.
+  /// A stream that has been followed for less than this waits only until a replay would have been promised.
+  Duration least_to_lose{};
+  Instant last_beacon{};  ///< When the word on a replay came.
 };
 
 class ReportStream {
@@ -61,6 +63,14 @@ class ReportStream {
   /// Stops waiting for what next() lacks if it is time to, and says whether it did. Later holes that are past
   /// repair go with it. Out of memory, it also gives up a whole report that has not been taken.
   bool give_up(const Patience& patience, Instant now);
+  /// Whether it lacks its next report, and has heard of a later one.
+  [[nodiscard]] bool is_at_hole() { return !starts_.empty() && !next(); }
+  /// Whether a replay is bringing back reports that it has dropped.
+  [[nodiscard]] bool is_refilling(Instant now) const;
+  /// The report behind the cursor that it has held for longest, and since when. Never the newest.
+  [[nodiscard]] std::optional<std::pair<Instant, Version>> longest_held() const;
+  /// Frees a report that longest_held() has named, which a replay must then bring again.
+  void drop(Version version);
   /// Has a time in which nothing was heard count against no patience.
   void excuse(Duration silence);
 
@@ -76,7 +86,7 @@ class ReportStream {
   /// Where the bytes that repair needs start.
   [[nodiscard]] Position window_start() const;
   [[nodiscard]] Position cursor() const { return kept_.empty() ? cursor_ : kept_.front().position; }
-  /// What has come past the cursor.
+  /// What it holds past the cursor.
   [[nodiscard]] std::size_t waiting_bytes() const;
   /// Frees the bytes below a position, which must not be past the cursor.
   void discard_before(Position position);
@@ -86,13 +96,16 @@ class ReportStream {
   struct Start {
     Position position = 0;
     std::uint32_t size = 0;
-    Instant heard;
+    Instant heard;                ///< For the first time.
+    std::optional<Instant> held;  ///< Since when, unless it has been dropped.
   };
 
   void change_stream(const wire::ReportFrame& frame);
   std::optional<StreamRecord> record_at_cursor();
   /// Whether repair may still bring the first byte that is missing from the cursor on.
   [[nodiscard]] bool repairable() const;
+  void forget_passed_starts();
+  void forget_starts();
   void pass_hopeless_holes(Instant now);
   /// For how long reports have come without a loss since it last advanced, in all but the shortest spells.
   [[nodiscard]] Duration calm() const;
@@ -116,6 +129,8 @@ class ReportStream {
   bool damaged_ = false;     ///< The bytes at the cursor are no report.
   Start newest_;
   std::map<Version, Start> starts_;  ///< Of the reports past the cursor of which a part has been heard.
+  std::size_t dropped_bytes_ = 0;    ///< Of those among them that are not held.
+  Version dropped_through_ = 0;
 };
 
 }  // namespace kestrel::repair

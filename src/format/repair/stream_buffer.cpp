@@ -79,4 +79,13 @@ void StreamBuffer::discard_before(Position position) {
   lone_rows_.erase(lone_rows_.begin(), lone_rows_.lower_bound(chunk_of(position)));
 }
 
+void StreamBuffer::discard_between(Position from, Position to) {
+  const auto erase_within = [&](auto& parts, std::size_t size) {
+    const Position last = to - static_cast<Position>(size);
+    if (from <= last) parts.erase(parts.lower_bound(from), parts.upper_bound(last));
+  };
+  erase_within(chunks_, chunk_bytes_);
+  erase_within(lone_rows_, row_bytes_);
+}
+
 }  // namespace kestrel::repair

@@ -33,6 +33,8 @@ class StreamBuffer {
   void prefetch(Position at, std::size_t size, std::size_t leading) const;
   /// Frees what it can below `position`.
   void discard_before(Position position);
+  /// Frees what lies wholly between two positions.
+  void discard_between(Position from, Position to);
 
   [[nodiscard]] std::size_t memory_bytes() const {
     return chunks_.size() * (chunk_bytes_ + kBytesPerChunk) +

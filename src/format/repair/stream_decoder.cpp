@@ -33,6 +33,13 @@ void StreamDecoder::discard_before(Position position) {
   buffer_.discard_before(position);
 }
 
+void StreamDecoder::forget(Position from, Position to) {
+  present_.erase(Stretch(from, to));
+  const auto later = present_.lower_bound(Stretch(from, to));
+  buffer_.discard_between(later == present_.begin() ? discarded_ : std::prev(later)->upper(),
+                          later == present_.end() ? to : later->lower());
+}
+
 bool StreamDecoder::needs(const wire::RepairWindow& window) const {
   const Position start = buffer_.row_start(window.first_row);
   const Position end = buffer_.position_of(window.end);

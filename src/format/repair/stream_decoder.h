@@ -21,6 +21,8 @@ class StreamDecoder {
   [[nodiscard]] Position first_missing(Position from) const;
   /// Repair is slower while this is past its window's start, and of no use past the middle.
   void discard_before(Position position);
+  /// These bytes count as missing again.
+  void forget(Position from, Position to);
 
   /// Whether repair over this window has anything to give, and can be used.
   [[nodiscard]] bool needs(const wire::RepairWindow& window) const;

@@ -39,6 +39,14 @@ void ReportTally::forget_halves() {
   }
 }
 
+void ReportTally::forget(Section section, Version version) {
+  const auto found = waiting_.find(version);
+  if (found == waiting_.end()) return;
+  Parts& parts = found->second;
+  parts.sizes[section].clear();
+  parts.in_blocks[section] = parts.in_streams[section] = false;
+}
+
 void ReportTally::shed() {
   if (waiting_.size() > kMostWaitingReports) waiting_.erase(std::prev(waiting_.end()));
 }

@@ -57,6 +57,8 @@ class ReportTally {
   [[nodiscard]] bool lacks(Section section, Version version) const;
   /// Call when the streams start again, since one receiver must have had both sections.
   void forget_halves();
+  /// That report counts only once this section has come again.
+  void forget(Section section, Version version);
   void merge(const DeliveryWatermark& other);
 
   [[nodiscard]] const DeliveryWatermark& watermark() const { return watermark_; }

@@ -35,6 +35,7 @@ std::optional<FeedTime> stamp_of(ByteView first_section) {
 Monitor::Monitor(const settings::ServerConfig& config, HighestAir& highest, Listeners listeners,
                  ChannelIndex channel)
     : alone_(config.servers.size() == 1),
+      most_waiting_bytes_(most_ring_bytes(config.air.settings.terminal_cache_bytes)),
       highest_(highest),
       listeners_(std::move(listeners)),
       blocks_(config.feed, config.root_key, highest.get().key_serial,
@@ -137,7 +138,19 @@ bool Monitor::count(Section section, const repair::StreamRecord& record) {
   return true;
 }
 
+void Monitor::drop_as_terminals_do(Instant now) {
+  const auto is_unheard = [&](Section section) {
+    return tally_.lacks(section, reports_.stream(section).awaited());
+  };
+  while (reports_.waiting_bytes() > most_waiting_bytes_) {
+    const auto dropped = reports_.drop_for_replay(std::ranges::any_of(kSections, is_unheard), now);
+    if (!dropped) return;
+    tally_.forget(dropped->first, dropped->second);
+  }
+}
+
 void Monitor::count_repaired(Instant now) {
+  drop_as_terminals_do(now);
   for (const Section section : kSections) {
     repair::ReportStream& stream = reports_.stream(section);
     // It stays at a hole that no monitor has heard, so that each try of a replay adds to the last.

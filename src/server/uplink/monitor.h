@@ -72,10 +72,13 @@ class Monitor {
   bool count(const wire::RowPacket& packet, Instant arrival);
   /// Counts the reports that have become whole in order, and lets go of those that repair no longer needs.
   void count_repaired(Instant now);
+  /// Drops what terminals cannot hold behind a hole, so that it too is heard only when the replay brings it.
+  void drop_as_terminals_do(Instant now);
   /// Says whether it is of this history.
   bool count(Section section, const repair::StreamRecord& record);
 
   bool alone_;
+  std::size_t most_waiting_bytes_;
   HighestAir& highest_;
   std::atomic<bool> vouching_ = false;
   Listeners listeners_;

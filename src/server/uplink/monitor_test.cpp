@@ -129,6 +129,24 @@ class LargeReports : public testing::Test {
   std::function<bool()> loses;
 };
 
+TEST_F(LargeReports, ThatTerminalsCannotHoldBehindAHoleAreHeardOnlyInTheReplay) {
+  config.air.settings.terminal_cache_bytes = 200'000;
+  monitor.emplace(config, highest, Monitor::Listeners{[] {}, [](const wire::Block&) {}});
+  monitor->listen_for(1);
+  monitor->vouch(true);
+  air();
+  air(1000);
+  while (version < 12) air();
+  replay();
+  loses = [passed = 0]() mutable { return ++passed > 30; };
+  air();
+  EXPECT_EQ(heard(), 2);
+  loses = nullptr;
+  replay();
+  air();
+  EXPECT_EQ(heard(), version);
+}
+
 TEST_F(LargeReports, AreHeardOnlyOnceEveryRowHasComeOrBeenSolvedFor) {
   air();
   air(1);

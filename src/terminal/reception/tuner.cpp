@@ -45,10 +45,6 @@ std::optional<Version> version_of_values(const wire::Frame& frame) {
   return std::nullopt;
 }
 
-std::size_t waiting_bytes(const repair::ReportReceiver& reports) {
-  return reports.stream(kFirstSection).waiting_bytes() + reports.stream(kOtherSection).waiting_bytes();
-}
-
 }  // namespace
 
 Tuner::Tuner(ChannelIndex channel, FollowedFeed& feed, std::uint32_t least_key_serial,
@@ -312,7 +308,8 @@ repair::Patience patience_for(Section section, const wire::BeaconFrame& beacon,
     if ((disk.groups & groups_of(section)) != 0) turn = std::max(turn, disk.period);
   }
   return {std::min(turn, kLongestRepairWindow), beacon.replay_pending,
-          waiting_bytes(reports) > most_ring_bytes(cache_bytes), reads.pinned ? 0s : kLeastToLose};
+          reports.waiting_bytes() > most_ring_bytes(cache_bytes), reads.pinned ? 0s : kLeastToLose,
+          reports.last_beacon()};
 }
 
 void Tuner::advance(Instant now, const ReadLoad& reads) {
@@ -331,6 +328,9 @@ void Tuner::advance(Instant now, const ReadLoad& reads) {
   cache_->policy().set_unheard(is_in_backlog ? now - last_page_ + kDiskLead : Duration());
   guarded(now, [&] {
     check_gap(now);
+    while (reports_.waiting_bytes() > most_ring_bytes(settings_.cache_bytes) &&
+           reports_.drop_for_replay(beacon_.replay_pending, now))
+      continue;
     for (const Section section : kSections) {
       while (is_lit && reports_.stream(section).give_up(
                            patience_for(section, beacon_, reports_, settings_.cache_bytes, reads), now))
@@ -404,6 +404,7 @@ void Tuner::give_up(Saving saving, std::size_t bytes, Instant now) {
 
 void Tuner::skip_until_it_fits(Instant now, const ReadLoad& reads) {
   fit(now, reads);
+  while (memory_bytes(reads) > share_ && reports_.drop_for_replay(beacon_.replay_pending, now)) continue;
   for (const Section section : kSections) {
     while (memory_bytes(reads) > share_ && reports_.stream(section).give_up({.out_of_memory = true}, now)) {
       apply_reports(now);
@@ -421,7 +422,7 @@ std::size_t Tuner::reception_bytes() const {
          early_.memory_bytes() + next_schema_.memory_bytes();
 }
 
-std::size_t Tuner::held_bytes() const { return held_ ? waiting_bytes(reports_) : 0; }
+std::size_t Tuner::held_bytes() const { return held_ ? reports_.waiting_bytes() : 0; }
 
 Instant Tuner::next_version_due() const {
   // Under a ceiling, a report may be applied long after it came.
