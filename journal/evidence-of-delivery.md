@@ -171,9 +171,23 @@ With monitors 0.6 s away, or deaf for 1.5 s, all of those came too late where th
 The wait now runs from the block that ended the report. It ran from the commit less the present backlog, which later reports could lengthen by 3 s.
 The price falls on a feed with distant monitors and a window of under about a second. Its promise is always up, so a terminal waits up to 12 s at a hole of its own that repair cannot fill.
 
+## Reports that outgrow the cache behind a hole
+
+A terminal gave a hole up, promise or no, once the reports behind it took half of its cache. One that had listened for under a second gave it up after 0.5 s, while the servers still counted on repair.
+
+| Option | Outcome |
+|---|---|
+| Drop the newest reports | If the replay never comes, those are the ones that the pages need. Not built. |
+| Drop the oldest versions | One loss in the replay would then drop all that it had brought since. Not built. |
+| Drop those that have been held longest | Chosen. The terminal also waits while a replay refills them, though the promise has ended. |
+| Leave the monitors as they were | They hold 32 MB, so they counted everything once the hole was filled. A second cut in the replay would then have lost what terminals dropped. They now drop as a terminal of the planned size does. |
+| Have a monitor forget both sections of a dropped report | Built first. It then started its streams again in the middle of the replay, and lost the report at the hole. |
+| Let a new listener wait for repair | That once made a start take 18 s. It now waits only for a beacon that left 1.1 s after the hole, by which time a replay is promised. |
+
+The cost is that a full cache no longer cuts short the wait for a promised replay that misses the terminal's own hole.
+
 ## What it leaves
 
 - A relay cannot tell which section or class a sum mends. Ordinary loss is taken to be mended, as it is on the way from the relay to the terminals.
-- A terminal that cannot hold the reports behind a hole gives it up, promise or no. The first test of late promises failed for that reason. It could drop those reports instead, since the replay brings them again.
-- A terminal that has listened for under a second does not wait for repair, so a promise can still be late for it.
+- A terminal that has listened for under a second lacks the window for repair. If the monitors mend a hole by long sums, nothing is replayed, and it waits for the pages.
 - Handovers and health still read `Reach`, and not the rows.
