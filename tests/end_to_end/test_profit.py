@@ -29,7 +29,7 @@ SCHEMA = {
 }
 MARKET = "symbol,last,close\nA,100,90\n00700,20,21\n"
 HELD = "Symbol,Qty,Avg Cost\nA,10,80\n00700,-5,25\n"
-SPLIT_DAY = int(datetime.datetime(2030, 1, 31, tzinfo=datetime.timezone.utc).timestamp()) * 10**9
+SPLIT_DAY = int(datetime.datetime(2026, 1, 31, tzinfo=datetime.timezone.utc).timestamp()) * 10**9
 PARTS = "value", "cost", "gain", "day_change"
 
 
@@ -101,27 +101,27 @@ def test_a_split_never_gives_a_complete_halved_total(browser, make_feed, tmp_pat
 
     with (
         Daemon(feed, state := tmp_path / "daemon") as daemon,
-        daemon.following("/v1/value/watch?as_of=2030-01-31T09:00:00Z", HELD) as totals,
+        daemon.following("/v1/value/watch?as_of=2026-01-31T09:00:00Z", HELD) as totals,
     ):
-        assert not daemon.call("/v1/value?portfolio=P&save=1&as_of=2030-01-30", HELD)[1]["partial"]
+        assert not daemon.call("/v1/value?portfolio=P&save=1&as_of=2026-01-30", HELD)[1]["partial"]
         assert not next_update(totals, lambda update: update["state"] == "live")["partial"]
         answered(lambda: [feed.redis().hset("A", mapping={"last": 50, "close": 45, "split": SPLIT_DAY})])
-        assert next_update(totals, has_split)["positions"][0]["problem"].endswith("--as-of 2030-02-01")
+        assert next_update(totals, has_split)["positions"][0]["problem"].endswith("--as-of 2026-02-01")
         assert table(daemon, "/v1/value?portfolio=P&format=csv")[0]["line"] == "PARTIAL total"
-        assert table(daemon, "/v1/read?key=A&field=split&format=csv")[0]["split"] == "2030-01-31"
+        assert table(daemon, "/v1/read?key=A&field=split&format=csv")[0]["split"] == "2026-01-31"
         options = held, "--config", feed.terminal_config, "--state", state
         assert kestrel("value", *options, check=False).stdout.startswith("PARTIAL total -100.00")
         held.write_text(after := HELD.replace("10,80", "20,40"))
-        assert kestrel("value", *options, "--as-of", "2030-02-01").stdout.startswith("Total 900.00")
+        assert kestrel("value", *options, "--as-of", "2026-02-01").stdout.startswith("Total 900.00")
         with library.Terminal(feed.terminal_config, state_folder=state) as terminal:
             assert terminal.portfolio(HELD).value().partial
-            assert terminal.portfolio(after, as_of=datetime.date(2030, 2, 1)).value().gains == {"USD": 225}
+            assert terminal.portfolio(after, as_of=datetime.date(2026, 2, 1)).value().gains == {"USD": 225}
         browser.get(daemon.url)
         (page := Page(browser, tmp_path)).wait_until_restored()
         page.choose("#holdings", after)
-        page.wait_for("give “Holdings as of” under Options 2030-02-01")
+        page.wait_for("give “Holdings as of” under Options 2026-02-01")
         page.find("#options summary").click()
-        page.find("[name=as_of]").send_keys("2030-02-01\t")
+        page.find("[name=as_of]").send_keys("2026-02-01\t")
         page.wait_for("Gain 225.00 USD")
 
 
@@ -139,6 +139,12 @@ def test_a_sheet_gets_an_error_from_a_stale_terminal_and_a_get_changes_nothing(m
             assert daemon.call(path)[1]["totals"][0]["gain"] == "300.00"
             for bad in (f"{path}&save=1", f"{path}&confirm=1", f"{path}&as_of=soon", f"{path}2", "/v1/value"):
                 assert daemon.call(bad)[0] == 400, bad
+            held.write_text(other.replace("A,10", "A,12"))
+            options = *options, "--set", "line 2=minus"
+            code = json.loads(kestrel("value", *options, "--json", check=False).stdout)["confirm"]
+            kestrel("value", *options, "--confirm", code, check=False)
+            assert "another file has been confirmed" in daemon.call(path)[1]["reason"]
+            kestrel("value", *options, "--save", check=False)
         wait_until(lambda: daemon.call("/v1/status")[1]["state"] == "stale")
         status, reply = daemon.call(f"{path}&format=csv&timeout_ms=3600000")
         assert (status, reply["state"]) == (503, "stale")

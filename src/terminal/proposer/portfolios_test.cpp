@@ -149,6 +149,15 @@ TEST(Portfolios, ADebtThatTheFileMarksMayChange) {
   EXPECT_EQ(desk.confirm(start + "900,Long"), "'line 4' is still open");
 }
 
+TEST(Portfolios, AShortIsAskedAboutOnceItsValueTurnsOrItsCostChanges) {
+  Desk desk = named_desk();
+  const std::string start = "Symbol,Qty,Avg Cost,Value / AAA,30,9,300 / BBB,5,";
+  ASSERT_EQ(desk.confirm(start + "22,-100", {{"line 3", "minus"}, {"Avg Cost", "unit cost"}}), "200 USD");
+  EXPECT_EQ(desk.value(start + "22,-101"), "200 USD");
+  EXPECT_EQ(desk.confirm(start + "22,100"), "'line 3' is still open");
+  EXPECT_EQ(desk.confirm(start + "19,-100"), "'line 3' is still open");
+}
+
 TEST(Portfolios, AMinusEndsWithItsShort) {
   for (const auto& [first, choice, total] : {std::tuple("minus", "count", "400 USD"),
                                              {"minus", "minus", "200 USD"},

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "base/record/basics.h"
+#include "base/record/utc_text.h"
 #include "terminal/valuation/holdings_date.h"
 #include "terminal/valuation/reader.h"
 #include "terminal/valuation/valuation.h"
@@ -23,6 +24,7 @@ struct Profits : testing::Test {
                             "multiplier": "lot", "action_date": "split", "rate_key": "{from}{to}"})"};
     const Sheet sheet = read_holdings(csv::whole_text(holdings));
     Answer answer{.fields = info.fields};
+    answer.stamp.time = now;
     for (const Row& row : sheet.rows) {
       if (const std::string& key = row.cells.front(); records.contains(key))
         answer.records.push_back({key, true, records.at(key)});
@@ -34,8 +36,14 @@ struct Profits : testing::Test {
         read_by_layout(sheet, standard_layout(sheet).value(), {{"Money", "cash:USD"}}, market);
     const auto portfolio =
         std::make_shared<Portfolio>(Portfolio{.holdings = reading.holdings, .basis = Basis::kStandard});
-    return value_portfolio(portfolio, pricing_rules(info), answer, currency, parse_holdings_date(as_of));
+    return value_portfolio(portfolio, pricing_rules(info), answer, currency, HoldingsDate(as_of));
   }
+
+  static Timestamp time_of(const std::string& text) {
+    return parse_time_option("", text.find('T') == std::string::npos ? text + "T00:00:00Z" : text);
+  }
+
+  Timestamp now = time_of("2201-01-01");
 
   static std::string text_of(const Profit& profit) {
     const auto text = [](const std::optional<Amount>& amount) { return amount ? amount->text() : "?"; };
@@ -78,7 +86,7 @@ TEST_F(Profits, OfATotalAreUnknownIfThoseOfAnyLineAre) {
 TEST_F(Profits, NoLineIsValuedUntilItsHoldingsAreFromAfterItsSplit) {
   for (const auto& [action, after] :
        {std::pair("2030-01-31", "2030-02-01"), {"2030-01-31T08:00:00.5Z", "2030-01-31T08:00:01Z"}}) {
-    records.at("A").back() = parse_holdings_date(action).value();
+    records.at("A").back() = time_of(action);
     for (const char* as_of : {"", "2030-01-30", "2030-01-31", "2030-01-31T08:00:00Z"}) {
       const Valuation valuation = value("A,10\nOPT,1\n", "", as_of);
       EXPECT_TRUE(valuation.partial()) << as_of;
@@ -90,7 +98,21 @@ TEST_F(Profits, NoLineIsValuedUntilItsHoldingsAreFromAfterItsSplit) {
   records.at("A").back() = Timestamp::max();
   EXPECT_TRUE(value("A,20\n", "", "2200-01-01").partial());
   for (const char* bad : {"today", "2030-02-30", "31.01.2030", "2030-01-31T08:00:00"})
-    EXPECT_THROW(parse_holdings_date(bad), InputError) << bad;
+    EXPECT_THROW(HoldingsDate{bad}, InputError) << bad;
+}
+
+TEST_F(Profits, ASplitThatIsNotOverIsNamedAndCoversNoOther) {
+  now = time_of("2030-01-31T12:00:00Z");
+  records.at("A").back() = time_of("2030-01-31");
+  const std::string held = "A,20\nOPT,1\n";
+  EXPECT_THAT(value(held).positions[0].problem, testing::EndsWith("--as-of A@2030-01-31"));
+  EXPECT_THROW(value(held, "", "2030-02-01"), InputError);
+  EXPECT_FALSE(value(held, "", "A@2030-01-31").partial());
+  records.at("OPT").back() = time_of("2030-01-31");
+  EXPECT_EQ(value(held, "", "2030-01-31T11:00:00Z,A@2030-01-31").unvalued, 1U);
+  EXPECT_FALSE(value(held, "", "OPT@2030-01-31,A@2030-01-31").partial());
+  records.at("A").back() = time_of("2030-02-01");
+  EXPECT_EQ(value(held, "", "OPT@2030-01-31,A@2030-01-31").unvalued, 1U);
 }
 
 }  // namespace

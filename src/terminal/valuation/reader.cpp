@@ -186,15 +186,29 @@ class Reader {
                                is_alike);
   }
 
+  [[nodiscard]] std::string whole_line() const { return folded(csv::line_text(row().cells)); }
+
+  /// What a trade in a holding would change, and a move of its price would not.
+  [[nodiscard]] std::string amount_shown(const Amount& quantity) const {
+    const int value_sign = value_figure().value_or(Figure()).amount.sign();
+    // Cash may have a quantity of zero, and its amount as its value.
+    if (quantity.sign() == 0 && value_sign != 0) return whole_line();
+    std::string shown = quantity.text();
+    if (value_sign * quantity.sign() < 0) shown += " <value of the other sign>";
+    for (std::size_t column = 0; column < table_->columns.size(); ++column) {
+      const std::string& means = table_->columns[column].means;
+      if (means == kMeansCost || means == kMeansUnitCost) shown.append(" at ").append(row().cell(column));
+    }
+    return shown;
+  }
+
   void identify(RowReading& use) {
     if (table_->find(Role::kSymbol)) use.quantity = quantity_in(row(), *table_, reading_.decimal_mark);
     const bool is_holding = use.quantity && !is_blank(cell(Role::kSymbol));
     use.line_key = wording_of(row(), is_holding ? table_->find(Role::kSymbol) : std::nullopt);
     RowIdentity& key = is_holding ? use.identity.emplace() : use.line_identity;
-    // Cash may have a quantity of zero, and its amount as its value.
-    const bool is_amount = is_holding && (use.quantity->sign() != 0 || !has_value());
     key = {std::string(is_holding ? cell(Role::kSymbol) : ""), use.line_key,
-           is_amount ? use.quantity->text() : folded(csv::line_text(row().cells))};
+           is_holding ? amount_shown(*use.quantity) : whole_line()};
     key.portfolio = reading_.portfolio;
     key.earlier = likes_[joined(use.line_key, key.quantity)]++;
     // Lines of one wording on several days, such as an opening and a closing balance, have a choice each.
@@ -375,11 +389,6 @@ class Reader {
   [[nodiscard]] std::optional<Figure> value_figure() const {
     const std::optional<Figure> value = figure(Role::kValue);
     return value ? value : figure(Role::kConvertedValue);
-  }
-
-  [[nodiscard]] bool has_value() const {
-    const std::optional<Figure> value = value_figure();
-    return value && value->amount.sign() != 0;
   }
 
   /// Of a line whose amount is not in its column.

@@ -27,6 +27,9 @@ std::filesystem::path saved_file(const std::filesystem::path& folder, const std:
   return folder / "saved" / id;
 }
 
+/// Where one is kept that may no longer be valued.
+std::filesystem::path outdated(std::filesystem::path file) { return file += ".outdated"; }
+
 InputError none_saved(const std::string& name) {
   return InputError("no portfolio is saved as " + in_quotes(name));
 }
@@ -50,17 +53,25 @@ void save_portfolio(const std::filesystem::path& folder, const SavedPortfolio& p
   const os::Descriptor lock = os::lock_folder(file.parent_path());
   std::uintmax_t all = bytes.size();
   for (const auto& other : std::filesystem::directory_iterator(file.parent_path()))
-    all += other.path() == file ? 0 : std::max(other.file_size(), kLeastSavedBytes);
+    all += other.path() == file || other.path() == outdated(file)
+               ? 0
+               : std::max(other.file_size(), kLeastSavedBytes);
   if (all > kMostSavedBytes)
     throw InputError(fmt::format("the portfolios in {} would pass {} MiB or 1,000 files: delete some",
                                  file.parent_path().string(), kMostSavedBytes >> 20U));
   os::write_file(file, bytes, os::kPrivateFile);
+  remove(outdated(file));
 } catch (const std::system_error& error) {
   throw InputError(error.what());
 }
 
 SavedPortfolio load_portfolio(const std::filesystem::path& folder, ValuationOptions options) try {
   const std::filesystem::path file = saved_file(folder, options.portfolio);
+  if (!exists(file) && exists(outdated(file))) {
+    throw InputError(
+        fmt::format("another file has been confirmed as {} since it was saved: save the current one",
+                    in_quotes(options.portfolio)));
+  }
   if (!exists(file)) throw none_saved(options.portfolio);
   const Bytes bytes = os::read_file(file);
   record::Reader in(bytes);
@@ -78,8 +89,24 @@ SavedPortfolio load_portfolio(const std::filesystem::path& folder, ValuationOpti
   throw InputError(fmt::format("the saved portfolio cannot be read, so save it again: {}", error.what()));
 }
 
+void outdate_saved_portfolio(const std::filesystem::path& folder, const std::string& name,
+                             const Sheet& sheet) try {
+  if (folder.empty() || !is_named(portfolio_id(name, {})) || !exists(saved_file(folder, name))) return;
+  try {
+    auto [holdings, options] = load_portfolio(folder, {.portfolio = name});
+    const Sheet saved = read_holdings(csv::whole_text(std::move(holdings)), options.encoding);
+    if (std::ranges::equal(saved.rows, sheet.rows, {}, &Row::cells, &Row::cells)) return;
+  } catch (const InputError&) {  // NOLINT(bugprone-empty-catch): it cannot be shown to be the same file
+  }
+  rename(saved_file(folder, name), outdated(saved_file(folder, name)));
+} catch (const std::system_error& error) {
+  throw InputError(error.what());
+}
+
 void forget_portfolio(const std::filesystem::path& folder, const std::string& name) try {
-  if (!remove(saved_file(folder, name))) throw none_saved(name);
+  const std::filesystem::path file = saved_file(folder, name);
+  const bool was_outdated = remove(outdated(file));
+  if (!remove(file) && !was_outdated) throw none_saved(name);
 } catch (const std::system_error& error) {
   throw InputError(error.what());
 }

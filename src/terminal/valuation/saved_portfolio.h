@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "kestrel/valuation.h"
+#include "terminal/valuation/sheet.h"
 
 namespace kestrel::valuation {
 
@@ -21,6 +22,10 @@ void save_portfolio(const std::filesystem::path& folder, const SavedPortfolio& p
                     bool is_unconfirmed);
 /// The one that the options name. Those that are given take the place of the saved ones.
 SavedPortfolio load_portfolio(const std::filesystem::path& folder, ValuationOptions options);
+/// Call before the choices on this file are saved under that name. They may not hold for the rows of another
+/// that is saved under it, so that one is refused from then on.
+void outdate_saved_portfolio(const std::filesystem::path& folder, const std::string& name,
+                             const Sheet& sheet);
 void forget_portfolio(const std::filesystem::path& folder, const std::string& name);
 
 }  // namespace kestrel::valuation

@@ -30,6 +30,24 @@ TEST_F(SavedPortfolios, KeepTheirOptionsUnlessOthersAreGiven) {
   EXPECT_THROW(load_portfolio(folder, saved.options), InputError);
 }
 
+TEST_F(SavedPortfolios, AreRefusedOnceAnotherFileIsConfirmedUnderTheirName) {
+  const auto confirm = [&](const char* name, const char* text) {
+    outdate_saved_portfolio(folder, name, read_holdings(csv::whole_text(text)));
+  };
+  save("one", 3);
+  confirm("one", "AAA");
+  confirm("two", "BBB");
+  confirm("", "BBB");
+  EXPECT_EQ(load_portfolio(folder, {.portfolio = "one"}).holdings, "AAA");
+  confirm("one", "BBB");
+  EXPECT_THROW(load_portfolio(folder, {.portfolio = "one"}), InputError);
+  save("one", 4);
+  EXPECT_EQ(load_portfolio(folder, {.portfolio = "one"}).holdings, "AAAA");
+  confirm("one", "BBB");
+  forget_portfolio(folder, "one");
+  EXPECT_TRUE(is_empty(folder / "saved"));
+}
+
 TEST_F(SavedPortfolios, ShareOneBound) {
   save("one", kMostSavedBytes / 2);
   save("one", kMostSavedBytes / 2);
