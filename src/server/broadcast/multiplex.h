@@ -9,6 +9,8 @@
 
 namespace kestrel::broadcast {
 
+class FileQueue;
+
 /// The most bytes of changes that the next version may have, and that any may.
 struct ReportRoom {
   std::size_t room = SIZE_MAX;
@@ -74,6 +76,8 @@ class Multiplex {
   void follow_seats(const seats::SeatState& state);
   /// The feed must have seats.
   seats::AirCipher& cipher() { return cipher_.value(); }
+  /// Polls give what is put there. It may be used without regard to the other calls.
+  std::shared_ptr<FileQueue> file_queue();
   /// Of some channels together: their sizes add up, and their waits are the longest.
   [[nodiscard]] AirStatus status(ChannelSet together) const;
 
@@ -102,6 +106,8 @@ class Multiplex {
   [[nodiscard]] AirSettings settings_of(ChannelIndex channel) const;
   /// A channel with a cap is taken for a carrier of its own, and the others share one.
   void add_keys(Instant now, std::vector<Bytes>& datagrams);
+  void describe_link_to_files();
+  void add_files(Instant now, std::vector<Bytes>& datagrams);
   void poll_channels(Instant now, std::vector<Bytes>& datagrams, Duration lead);
   void replan(Instant now);
   /// The channels have one limit on what may be replayed, since a report is given up by the bytes of them
@@ -126,6 +132,7 @@ class Multiplex {
   std::vector<Member> members_;
   std::optional<Epoch> epoch_;  ///< While it is the sender.
   std::optional<seats::AirCipher> cipher_;
+  std::shared_ptr<FileQueue> files_;
 
   Pacer pacer_;
   Turns report_turns_;

@@ -14,6 +14,7 @@ void Multiplex::follow_seats(const seats::SeatState& state) {
 
 void Multiplex::poll(Instant now, std::vector<Bytes>& datagrams, Duration lead) {
   add_keys(now, datagrams);
+  add_files(now, datagrams);
   const std::size_t first = datagrams.size();
   poll_channels(now, datagrams, lead);
   if (cipher_) cipher_->encipher(std::span(datagrams).subspan(first));

@@ -1,4 +1,4 @@
-kestrel_part(gateway LINKS kestrel_forms kestrel_proposer kestrel_http PACKAGES prometheus-cpp-core libsodium
+kestrel_part(gateway LINKS kestrel_forms kestrel_proposer kestrel_http kestrel_inbox PACKAGES prometheus-cpp-core libsodium
              TEST_LINKS kestrel_broadcast kestrel_store)
 
 # The traders' page is compiled in, so that the program needs no files beside it.

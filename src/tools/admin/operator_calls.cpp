@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/os/clock.h"
-#include "server/peers/peer_calls.h"
 #include "server/status/server_reports.h"
 #include "tools/admin/seat_changes.h"
 
@@ -200,6 +199,10 @@ seats::SeatState commit_seats(const settings::ServerConfig& config,
 }
 
 }  // namespace
+
+PeerClient present_broadcaster(const settings::ServerConfig& config) {
+  return broadcaster_in(gather(config), config);
+}
 
 std::string hand_over(const settings::ServerConfig& config, const std::string& successor) {
   const status::Report before = gather_with_broadcaster(config);

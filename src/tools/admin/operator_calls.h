@@ -4,10 +4,14 @@
 #include <functional>
 
 #include "base/record/schema.h"
+#include "server/peers/peer_calls.h"
 #include "server/seats/seat_state.h"
 #include "server/settings/server_config.h"
 
 namespace kestrel::admin {
+
+/// Throws peers::PeerError if there is none.
+peers::PeerClient present_broadcaster(const settings::ServerConfig& config);
 
 /// Moves the broadcast, to any ready server if `successor` is empty. Gives the new broadcaster's name.
 std::string hand_over(const settings::ServerConfig& config, const std::string& successor);

@@ -11,6 +11,7 @@
 #include "terminal/http/gateway.h"
 #include "tools/cli/answer_text.h"
 #include "tools/cli/daemon_address.h"
+#include "tools/cli/file_reception.h"
 #include "tools/cli/subcommand.h"
 #include "tools/cli/terminal_flags.h"
 
@@ -82,6 +83,7 @@ struct RunTerminal {
   http::TlsFiles tls;
   std::string token_file;
   std::vector<std::string> origins;
+  std::uint64_t files_quota = 256'000'000;
 
   void declare(CLI::App& app) {
     terminal_flags.declare(app);
@@ -98,6 +100,9 @@ struct RunTerminal {
         ->allow_extra_args(false);
     app.add_option("--metrics-listen", metrics_listen,
                    "A host:port that serves /metrics alone, and need not be loopback");
+    app.add_option("--files-quota", files_quota, "The most bytes of disk for files from the air")
+        ->check(CLI::NonNegativeNumber)
+        ->capture_default_str();
   }
 
   [[nodiscard]] http::Access main_access() const {
@@ -118,8 +123,12 @@ struct RunTerminal {
     if (!metrics_listen.empty())
       metrics_address = addresses.take("--metrics-listen", metrics_listen, nullptr);
     os::raise_descriptor_limit();
-    const std::unique_ptr<Terminal> terminal = terminal_flags.open(Sharing::kMachine);
     const config::TerminalConfig settings = terminal_flags.settings();
+    inbox::FileReceiver receiver(
+        {inbox::files_folder(settings.state_folder), {settings.feed, settings.root_key}, files_quota});
+    const std::unique_ptr<Terminal> terminal = terminal_flags.open(
+        {.wrap_source = std::bind_front(&inbox::FileReceiver::tap, &receiver), .sharing = Sharing::kMachine});
+    FileReception files(receiver);
     access.secret_file = local_access.secret_file = settings.state_folder / "page.key";
     os::Descriptor announcement;
     bool warned = false;
@@ -137,11 +146,11 @@ struct RunTerminal {
     // Whoever has had an answer over HTTP must also find the daemon by its state folder.
     const bool is_open = !access.tls && !access.tokens;
     const http::Gateway gateway(*terminal, settings.feed, layouts, address, access,
-                                is_open ? announce : http::OnListening());
+                                is_open ? announce : http::OnListening(), files.routes());
     spdlog::info("Serving {}://{}/", access.tls ? "https" : "http", gateway.address().to_string());
     std::optional<http::Gateway> local;
     if (local_address) {
-      local.emplace(*terminal, settings.feed, layouts, *local_address, local_access, nullptr);
+      local.emplace(*terminal, settings.feed, layouts, *local_address, local_access, nullptr, files.routes());
       spdlog::info("Serving http://{}/", local->address().to_string());
     }
     std::optional<http::PageServer> metrics;
@@ -152,6 +161,7 @@ struct RunTerminal {
     }
     std::string token_problem;
     attend_until_stopped(*terminal, [&](bool is_live) {
+      files.log_changes();
       if (access.tokens) reload_tokens(*access.tokens, token_problem);
       if (is_live && is_open && lacks_announcement(settings)) announce(gateway.address());
     });

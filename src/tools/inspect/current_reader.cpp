@@ -1,5 +1,6 @@
 #include "tools/inspect/current_reader.h"
 
+#include "format/files/flow.h"
 #include "format/wire/frames.h"
 
 namespace kestrel::inspect {
@@ -68,6 +69,7 @@ std::optional<std::string_view> use_by_flow(wire::Flow flow) {
   using enum wire::Flow;
   if (flow == kSeals || flow == kManifests) return "signatures";
   if (flow == kSealSums || flow == kShortSums) return "report_parity";
+  if (flow == files::kFileFlow) return "files";
   return flow == kManifestSums ? std::optional("bulk_parity") : std::nullopt;
 }
 

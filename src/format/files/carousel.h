@@ -1,0 +1,47 @@
+// Gives the bodies of the packets that air some files, without end.
+#pragma once
+
+#include "format/files/pieces.h"
+
+namespace kestrel::files {
+
+/// All that it takes to air one file.
+struct SignedFile {
+  Bytes signed_manifest;
+  wire::KeySeed piece_seed{};
+  Bytes content;
+};
+
+/// `draft` gives the name, the time, the size of a piece and any release. Throws InputError.
+SignedFile sign_file(Manifest draft, Bytes content, FeedId feed, const wire::KeySeed& root);
+
+/// Each round has one more piece of every block of every file, so that no loss falls on one block alone.
+class Carousel {
+ public:
+  /// A sender that starts again should not begin with the same round.
+  explicit Carousel(std::uint8_t first_round) : round_(first_round) {}
+
+  /// Gives its manifest. Throws InputError if that is not the root's, or not of this content.
+  Manifest add(SignedFile file, const Trust& trust);
+  /// It must have a file.
+  Bytes next();
+  /// The air in which a terminal that loses nothing gets every file.
+  [[nodiscard]] std::uint64_t turn_bytes() const;
+
+ private:
+  struct Aired {
+    Bytes manifest_body;
+    FileId id;
+    Cut cut;
+    wire::Signer piece_key;
+    Bytes blocks;
+  };
+
+  std::vector<Aired> files_;
+  std::uint8_t round_;
+  std::size_t file_ = 0;
+  std::uint32_t block_ = 0;
+  bool has_given_manifest_ = false;  ///< Just before this block.
+};
+
+}  // namespace kestrel::files

@@ -1,0 +1,15 @@
+// The FILE.manifest that `kestrel files sign` leaves for `send`, so that the root key can stay offline.
+#pragma once
+
+#include <filesystem>
+
+#include "format/files/carousel.h"
+
+namespace kestrel::admin {
+
+/// Gives its path.
+std::filesystem::path write_manifest_beside(const std::filesystem::path& path, const files::SignedFile& file);
+/// Checks no signature. Throws InputError or std::system_error.
+files::SignedFile read_with_manifest(const std::filesystem::path& path);
+
+}  // namespace kestrel::admin

@@ -1,0 +1,1 @@
+kestrel_part(upgrades LINKS kestrel_http kestrel_inbox)

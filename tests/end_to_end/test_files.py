@@ -1,0 +1,98 @@
+"""Files over the air, between real servers and a real daemon."""
+
+import contextlib
+import json
+import random
+import time
+
+from harness import kestrel, wait_until
+from lines import carrying_air, terminal_on
+from rig import programs
+from terminal_daemon import Daemon
+
+FILE_FLOW = 9
+
+
+@contextlib.contextmanager
+def lossy_line(feed, folder, port, loss=0.05):
+    """Gives the file of a terminal behind it."""
+    draws = random.Random(80)
+
+    def carry(packet, out):
+        if packet and draws.random() >= loss:
+            out.sendto(packet, ("127.0.0.1", port))
+
+    with carrying_air(feed, carry):
+        yield terminal_on([("127.0.0.1", port)], feed, folder)
+
+
+def sending(feed, *arguments):
+    config = feed.servers[0].config
+    return programs.running(programs.KESTREL, "files", "send", *arguments, "--config", config, "--share", 0.1)
+
+
+def file_at(daemon, name):
+    return next((file for file in daemon.call("/v1/files")[1]["files"] if file["name"] == name), {})
+
+
+def test_a_file_comes_whole_through_loss_a_restart_and_a_handover(make_feed, tmp_path):
+    feed = make_feed(servers=3, rate=8_000_000)
+    file = tmp_path / "rates.csv"
+    file.write_bytes(random.Random(1).randbytes(500_000))
+    kestrel("files", "sign", file, "--root", feed.folder / "root.key")
+    with lossy_line(feed, tmp_path / "desk", 9181) as config, sending(feed, file):
+        daemon = Daemon(feed, tmp_path / "state", config)
+        with daemon:
+            wait_until(lambda: file_at(daemon, file.name).get("received_bytes", 0) > 150_000, "a part")
+            assert "% " in kestrel("files", "list", "--daemon", f"127.0.0.1:{daemon.port}").stdout
+            assert daemon.call("/v1/files/rates.csv")[0] == 404
+        assert not (tmp_path / "state/files/rates.csv").exists()
+        kestrel("handover", feed.servers[0].config)
+        with daemon:
+            assert wait_until(lambda: file_at(daemon, file.name))["received_bytes"] > 150_000
+            wait_until(lambda: file_at(daemon, file.name)["state"] == "whole", "the file")
+            with daemon.open("/v1/files/rates.csv") as reply:
+                assert reply.read() == file.read_bytes()
+            assert daemon.call("/v1/files/..%2Fpage.key")[0] == 404
+            assert daemon.call("/v1/read?key=K0002&field=last")[1]["records"][0]["values"] == {"last": "2.25"}
+    assert (tmp_path / "state/files/rates.csv").read_bytes() == file.read_bytes()
+
+
+def test_two_senders_keep_to_one_share_and_reach_a_capped_channel(make_feed, tmp_path):
+    feed = make_feed("--channel", "late=K09", "--cap", "late=1000000", rate=4_000_000)
+    for name in "ab":
+        (tmp_path / name).write_bytes(name.encode() * 20_000)
+    config = tmp_path / "terminal.toml"
+    config.write_text('channels = ["late"]\n' + feed.terminal_config.read_text())
+    sizes = []
+
+    def count(packet, _):
+        if packet and packet[6] == FILE_FLOW:
+            sizes.append(len(packet) + 28)
+
+    options = ["--root", feed.folder / "root.key", "--channels", "late"]
+    began = time.monotonic()
+    with carrying_air(feed, count, channel=1), Daemon(feed, tmp_path / "state", config) as daemon:
+        with sending(feed, tmp_path / "a", *options), sending(feed, tmp_path / "b", *options):
+            wait_until(lambda: all(file_at(daemon, name).get("state") == "whole" for name in "ab"), "both")
+    assert 40_000 < sum(sizes) < 0.1 * 1_000_000 / 8 * (time.monotonic() - began) + 1500
+
+
+def test_the_sender_refuses_what_no_terminal_would_take(feed, make_feed, tmp_path):
+    def refusal(*arguments):
+        done = kestrel("files", "send", *arguments, "--config", feed.servers[0].config, check=False)
+        assert done.returncode != 0
+        return done.stderr
+
+    root, file = feed.folder / "root.key", tmp_path / "a"
+    file.write_text("one")
+    assert "has no manifest" in refusal(file)
+    assert "this feed's root key" in refusal(file, "--root", make_feed(start=False).folder / "root.key")
+    assert "not in range" in refusal(file, "--root", root, "--share", 0.5)
+    assert "dpkg-deb" in refusal(file, "--root", root, "--release")
+    kestrel("files", "sign", file, "--root", root, "--max-packet-bytes", 9000)
+    assert "--max-packet-bytes 1500" in refusal(file)
+    file.write_text("two")
+    assert "has changed" in refusal(file)
+    assert "cannot be a file's name" in refusal(file.rename(tmp_path / ".profile"), "--root", root)
+    assert json.loads(kestrel("status", feed.servers[0].config, "--json").stdout)["healthy"]
