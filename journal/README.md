@@ -17,6 +17,7 @@ Start with [the job and the baseline](job-and-baseline.md), then [the flat disks
 | [sites-under-load](sites-under-load.md) | Have the kernel drop a member's dead links, start a learner again after its snapshot, and stop probing a quorum that has stopped. |
 | [entitlements](entitlements.md) | Encipher finished packets, under keys that need both a weekly secret and one that leaves out recent cut-offs. |
 | [channels](channels.md) | Make each channel a small feed that shares the log, the versions and the link, and split a running feed with no cursor in the log. |
+| [files-and-upgrades](files-and-upgrades.md) | Air files in a flow that terminals skip, and install releases side by side, with a trial that ends with its installer. |
 | [tuners](tuners.md) | Hold quick channels under a ceiling, cut each read by channel, and tell a busy channel from a late carrier. |
 
 ## The schedule and the cache
