@@ -11,6 +11,9 @@
 
 namespace kestrel::runtime {
 
+/// Throws std::runtime_error if that is a floor or a seat's keys, and this release cannot read it.
+void check_state_file(const std::filesystem::path& file);
+
 /// Holds the folder's lock. A missing or damaged file costs time and gives a warning, never an error, since
 /// the core trusts no disk to be current. The floor and the cache may each be saved by a thread of its own.
 /// A folder that has been deleted is made again by the next save.

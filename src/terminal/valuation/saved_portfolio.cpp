@@ -34,6 +34,19 @@ InputError none_saved(const std::string& name) {
   return InputError("no portfolio is saved as " + in_quotes(name));
 }
 
+SavedPortfolio read_saved(const std::filesystem::path& file, ValuationOptions options) {
+  const Bytes bytes = os::read_file(file);
+  record::Reader in(bytes);
+  if (in.varint() != kSavedFormat) throw FormatError("it is of another release");
+  SavedPortfolio portfolio{std::string(in.text()), std::move(options)};
+  const auto unless_given = [](auto& given, auto saved) {
+    if (given.empty()) given = std::move(saved);
+  };
+  for (const auto text : kSavedTexts) unless_given(portfolio.options.*text, in.text());
+  for (const auto list : kSavedLists) unless_given(portfolio.options.*list, read_names(in));
+  return portfolio;
+}
+
 }  // namespace
 
 void save_portfolio(const std::filesystem::path& folder, const SavedPortfolio& portfolio,
@@ -73,16 +86,7 @@ SavedPortfolio load_portfolio(const std::filesystem::path& folder, ValuationOpti
                     in_quotes(options.portfolio)));
   }
   if (!exists(file)) throw none_saved(options.portfolio);
-  const Bytes bytes = os::read_file(file);
-  record::Reader in(bytes);
-  if (in.varint() != kSavedFormat) throw FormatError("it is of another release");
-  SavedPortfolio portfolio{std::string(in.text()), std::move(options)};
-  const auto unless_given = [](auto& given, auto saved) {
-    if (given.empty()) given = std::move(saved);
-  };
-  for (const auto text : kSavedTexts) unless_given(portfolio.options.*text, in.text());
-  for (const auto list : kSavedLists) unless_given(portfolio.options.*list, read_names(in));
-  return portfolio;
+  return read_saved(file, std::move(options));
 } catch (const std::system_error& error) {
   throw InputError(error.what());
 } catch (const FormatError& error) {
@@ -109,6 +113,10 @@ void forget_portfolio(const std::filesystem::path& folder, const std::string& na
   if (!remove(file) && !was_outdated) throw none_saved(name);
 } catch (const std::system_error& error) {
   throw InputError(error.what());
+}
+
+void check_saved_portfolio(const std::filesystem::path& file) {
+  if (exists(file) || !exists(outdated(file))) read_saved(file, {});
 }
 
 }  // namespace kestrel::valuation

@@ -27,5 +27,7 @@ SavedPortfolio load_portfolio(const std::filesystem::path& folder, ValuationOpti
 void outdate_saved_portfolio(const std::filesystem::path& folder, const std::string& name,
                              const Sheet& sheet);
 void forget_portfolio(const std::filesystem::path& folder, const std::string& name);
+/// For a file of the saved ones. Throws std::runtime_error unless it can be read, or has been outdated.
+void check_saved_portfolio(const std::filesystem::path& file);
 
 }  // namespace kestrel::valuation

@@ -14,6 +14,7 @@
 #include "tools/cli/file_reception.h"
 #include "tools/cli/subcommand.h"
 #include "tools/cli/terminal_flags.h"
+#include "tools/upgrades/launcher.h"
 
 namespace kestrel::cli {
 namespace {
@@ -113,6 +114,8 @@ struct RunTerminal {
   }
 
   [[nodiscard]] int run() const {
+    const config::TerminalConfig settings = terminal_flags.settings();
+    upgrades::launch_daemon(settings.state_folder);
     http::Access access = main_access();
     http::Access local_access;
     Addresses addresses;
@@ -123,7 +126,6 @@ struct RunTerminal {
     if (!metrics_listen.empty())
       metrics_address = addresses.take("--metrics-listen", metrics_listen, nullptr);
     os::raise_descriptor_limit();
-    const config::TerminalConfig settings = terminal_flags.settings();
     inbox::FileReceiver receiver(
         {inbox::files_folder(settings.state_folder), {settings.feed, settings.root_key}, files_quota});
     const std::unique_ptr<Terminal> terminal = terminal_flags.open(

@@ -1,1 +1,1 @@
-kestrel_part(upgrades LINKS kestrel_http kestrel_inbox)
+kestrel_part(upgrades LINKS kestrel_http kestrel_inbox kestrel_runtime kestrel_valuation PACKAGES spdlog)

@@ -1,0 +1,46 @@
+// The releases that have been installed from the air, each in a folder of its own, and which of them runs.
+// Failures of the disk throw std::system_error.
+#pragma once
+
+#include "base/os/descriptor.h"
+#include "terminal/inbox/stored_files.h"
+
+namespace kestrel::upgrades {
+
+inline constexpr const char* kUsualReleases = "/var/lib/kestrel-releases";
+
+/// Only its owner writes there. The running program stands for the release that the site installed by hand.
+class ReleaseFolder {
+ public:
+  explicit ReleaseFolder(std::filesystem::path path) : path_(std::move(path)) {}
+
+  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
+  [[nodiscard]] std::filesystem::path program_of(files::ReleaseNumber number) const;
+  /// The one that last passed a trial, unless the packaged one is later.
+  [[nodiscard]] files::ReleaseNumber current() const;
+  /// Only for as long as the process that began the trial lives.
+  [[nodiscard]] std::optional<files::ReleaseNumber> on_trial() const;
+  /// The packaged one and the later ones that have passed a trial, the latest first.
+  [[nodiscard]] std::vector<files::Release> installed(const files::Trust& trust) const;
+
+  /// Keeps other writers out while the result lives, and clears what one has left. Throws InputError.
+  [[nodiscard]] os::Descriptor take() const;
+  /// Gives false, and unpacks nothing, unless that package is the manifest's. Throws InputError.
+  [[nodiscard]] bool unpack(const inbox::StoredManifest& stored, const std::filesystem::path& package) const;
+  void remove(files::ReleaseNumber number) const;
+  /// Removes whatever has been unpacked, and has passed no trial.
+  void remove_unproven() const;
+  void make_current(files::ReleaseNumber number) const;
+
+  /// It lasts as long as the result. Its mark stays until end_trial().
+  [[nodiscard]] os::Descriptor begin_trial(files::ReleaseNumber number) const;
+  [[nodiscard]] bool has_trial_mark() const { return exists(path_ / "trial"); }
+  void end_trial() const;
+
+ private:
+  [[nodiscard]] std::filesystem::path work_folder() const { return path_ / "private" / "work"; }
+
+  std::filesystem::path path_;
+};
+
+}  // namespace kestrel::upgrades
