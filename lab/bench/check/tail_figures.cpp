@@ -3,6 +3,8 @@
 namespace kestrel::lab::check {
 namespace {
 
+constexpr std::ptrdiff_t kSlowestNamed = 5;
+
 Duration time_in_both(Spell one, Spell other) {
   const recording::Time from = std::max(one.from, other.from);
   const recording::Time to = std::min(one.to, other.to);
@@ -50,6 +52,12 @@ void TailFigures::describe(Result& result) const {
     result["tails"][kind] = {{"wait_s", waits.summary(std::chrono::seconds(1), {50, 90, 99})},
                              {"slowest_tenth", means_of(std::span(reads).subspan(quick))},
                              {"rest", means_of(std::span(reads).first(quick))}};
+    for (auto read = reads.rbegin(); read != reads.rend() && read - reads.rbegin() < kSlowestNamed; ++read) {
+      result["tails"][kind]["slowest"].push_back(
+          {{"terminal", read->circumstances.terminal},
+           {"due_s", seconds(read->circumstances.due)},
+           {"wait_s", read->wait ? seconds(*read->wait) : Histogram::kEndless}});
+    }
   }
 }
 

@@ -14,6 +14,8 @@ struct Circumstances {
   bool met_fault = false;
   bool beside_snapshot = false;
   double processor_share = 0;  ///< Of its terminal, over that process's life.
+  std::size_t terminal = 0;
+  Duration due{};  ///< From the run's start.
 };
 
 /// `snapshots` are the times for which the terminal's pinned reads were open.

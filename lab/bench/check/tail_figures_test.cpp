@@ -25,7 +25,7 @@ TEST(Tails, CountOnlyWhatHappenedDuringTheRead) {
 
 TEST(Tails, PutAReadThatNeverEndedAmongTheSlowest) {
   TailFigures tails;
-  tails.add("new_records", std::nullopt, {.met_fault = true});
+  tails.add("new_records", std::nullopt, {.met_fault = true, .terminal = 7});
   for (int read = 1; read < 20; ++read) tails.add("new_records", read * 1s, {.beside_snapshot = read == 19});
   Result result;
   tails.describe(result);
@@ -33,6 +33,8 @@ TEST(Tails, PutAReadThatNeverEndedAmongTheSlowest) {
   EXPECT_NEAR(tail["wait_s"]["p90"], 18, 0.02);
   EXPECT_EQ(tail["slowest_tenth"]["met_fault"], 0.5);
   EXPECT_EQ(tail["slowest_tenth"]["beside_snapshot"], 0.5);
+  EXPECT_EQ(tail["slowest"][0]["terminal"], 7);
+  EXPECT_EQ(tail["slowest"][1]["wait_s"], 19);
   EXPECT_EQ(tail["rest"]["beside_snapshot"], 0);
 }
 

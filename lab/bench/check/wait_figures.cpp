@@ -60,12 +60,14 @@ void WaitFigures::add(const TerminalRecord& terminal) {
         in_time ? std::optional(wait_of(steps[ask.id], due, terminal.deafness)) : std::nullopt;
     for (Waits* waits : {&waits_, &by_group_[evidence_.link.group_of(terminal.number)]})
       waits->add(ask, portfolio, due - on >= kTuningIn, !is_first, wait);
-    if (is_first && ask.purpose != recording::Purpose::kPinned && !terminal.lives.empty()) {
+    if (ask.purpose != recording::Purpose::kPinned && !terminal.lives.empty()) {
       const Life& life = next_life == terminal.lives.begin() ? *next_life : *std::prev(next_life);
       const Spell open{due, std::min(answered[ask.id], evidence_.run.to)};
-      tails_.add(kind_of(ask, portfolio, due - on >= kTuningIn, false),
-                 wait ? std::optional(wait->whole) : std::nullopt,
-                 circumstances_of(open, life, snapshots, evidence_.faults));
+      Circumstances circumstances = circumstances_of(open, life, snapshots, evidence_.faults);
+      circumstances.terminal = terminal.number;
+      circumstances.due = ask.due;
+      tails_.add(kind_of(ask, portfolio, due - on >= kTuningIn, !is_first),
+                 wait ? std::optional(wait->whole) : std::nullopt, circumstances);
     }
     if (!is_first && portfolio.standing && first->second <= due)
       wait ? warm_watches_.add(wait->whole) : warm_watches_.add_endless();

@@ -139,6 +139,8 @@ void add_commands(CLI::App& app) {
   command.add_flag("--valuations", settings.valuations, "Has reads of prices ask for what a valuation does");
   add("--slowdown", settings.slowdown, "Multiplies the processor time that terminals are charged", 0, 100);
   add("--stalls", settings.stalls, "The share of the time in which the sender is held up", 0, 0.5);
+  command.add_option("--takeover-at", settings.takeovers_s, "The sender is replaced at these seconds")
+      ->check(CLI::Range(1, 86'400));
   add("--jobs", options->jobs, "How many cores to use", 1, 1000);
   add("--rows", options->rows, "How many senders to play at once. 0 means 2 divided by the scale.", 0, 100);
   command.add_option("--patience", settings.patience_s, "A read counts as endless after this many seconds")

@@ -122,6 +122,7 @@ class Row {
   }
 
   void send(Duration until, std::vector<Packet>& sent) {
+    if (std::ranges::count(settings_.takeovers_s, until / 1s - 1) > 0) air_.value().lose_sender();
     for (SimulatedAir& air = air_.value(); air.elapsed() < until;) {
       const bool held_up = air.elapsed() % kStallPeriod < kStallPeriod * settings_.stalls;
       for (Bytes& datagram : air.step(held_up)) {

@@ -23,6 +23,7 @@ struct Settings {
   /// to a machine and not to a design. Turn it on for a market that only just fits: with 0.06, 0.2.0 waits 15
   /// s on wide/heavy, as real processes do, and without it 0.08 s. See journal/grid.md.
   double stalls = 0;
+  std::vector<int> takeovers_s;  ///< When the sender is lost. The first reads are asked at kFirstRead.
   workload::AirOverrides air;
   std::optional<int> patience_s;  ///< In place of each cell's own.
   bool valuations = false;        ///< Reads of prices ask for what a valuation does.

@@ -20,7 +20,7 @@ SimulatedAir::SimulatedAir(const std::filesystem::path& workload, const broadcas
       updater_(workload),
       broadcaster_(kFeed, 1, wire::certify(kRoot, kFeed, wire::KeySeed{2}, 1), settings, store_,
                    [](const auto& job) { job(); }) {
-  broadcaster_.take_over(1, 0, kStart);
+  broadcaster_.take_over(epoch_, 0, kStart);
 }
 
 void SimulatedAir::commit() {
@@ -36,8 +36,16 @@ void SimulatedAir::commit() {
   broadcaster_.committed(commit, changes, store_.apply(changes), now());
 }
 
+void SimulatedAir::lose_sender() { takeover_at_ = elapsed_ + kTakeoverTimeout; }
+
 std::vector<Bytes> SimulatedAir::step(bool held_up) {
   elapsed_ += std::chrono::milliseconds(2);
+  if (takeover_at_) {
+    if (elapsed_ < *takeover_at_) return {};
+    takeover_at_.reset();
+    next_commit_ = elapsed_;
+    broadcaster_.take_over(++epoch_, store_.version() - 1, now());
+  }
   if (elapsed_ >= next_commit_) commit();
   std::vector<Bytes> datagrams;
   if (!held_up) broadcaster_.poll(now(), datagrams);

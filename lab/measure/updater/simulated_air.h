@@ -20,6 +20,8 @@ class SimulatedAir {
 
   /// Moves on by 2 ms, and gives what is sent then. A sender that is `held_up` commits, and sends nothing.
   std::vector<Bytes> step(bool held_up);
+  /// Commits and sends nothing for as long as a takeover lasts, and then goes on as a successor would.
+  void lose_sender();
 
   [[nodiscard]] Duration elapsed() const { return elapsed_; }
   [[nodiscard]] Instant now() const { return kStart + elapsed_; }
@@ -36,6 +38,8 @@ class SimulatedAir {
   broadcast::Broadcaster broadcaster_;
   Duration elapsed_{};
   Duration next_commit_{};
+  Epoch epoch_ = 1;
+  std::optional<Duration> takeover_at_;
 };
 
 }  // namespace kestrel::lab::updater

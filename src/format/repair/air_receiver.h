@@ -41,6 +41,7 @@ class AirReceiver {
   void set_cache_bytes(std::size_t bytes);
   void retire_keys_below(std::uint32_t serial) { checker_.retire_keys_below(serial); }
 
+  [[nodiscard]] wire::ByBulkStream<Duration> mending_times() const { return bulk_.mending_times(); }
   [[nodiscard]] std::uint32_t key_serial() const { return checker_.key_serial(); }
   [[nodiscard]] std::size_t memory_bytes() const;
   [[nodiscard]] wire::ReceiverCounters counters() const;

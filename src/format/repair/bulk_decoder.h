@@ -45,6 +45,10 @@ class BulkDecoder {
   void add_to(wire::ReceiverCounters& counters) const;
   /// Whether rows have lately been lost faster than sums come.
   [[nodiscard]] bool is_overwhelmed() const;
+  /// The oldest row that it may yet solve for, or else the first that has not aired.
+  [[nodiscard]] std::uint64_t first_awaited() const {
+    return is_overwhelmed() ? rows_.end() : rows_.first_missing(given_up_);
+  }
   /// Lets go of what it keeps of rows that it has given up on. Only a slower line could still complete their
   /// frames.
   void drop_given_up() { rows_.let_go_before(given_up_); }

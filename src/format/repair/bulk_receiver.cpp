@@ -65,7 +65,8 @@ bool BulkReceiver::follow_streams(const wire::ManifestFrame& manifest, const wir
   return std::is_gteq(order);
 }
 
-void BulkReceiver::follow_stream(const wire::ManifestFrame::Stream& stream, std::uint64_t end) {
+void BulkReceiver::follow_stream(const wire::ManifestFrame::Stream& stream, std::uint64_t end,
+                                 Instant arrival) {
   const auto& [name, window] = stream;
   Stream& followed = streams_[name];
   if (!followed.decoder) {
@@ -76,6 +77,10 @@ void BulkReceiver::follow_stream(const wire::ManifestFrame::Stream& stream, std:
   followed.last_manifest = manifests_;
   BulkDecoder& decoder = *followed.decoder;
   decoder.follow(window, end, room_of(name));
+  auto& runs = followed.runs;
+  if (runs.empty() || end > runs.back().first) runs.emplace_back(end, arrival);
+  for (const std::uint64_t first = decoder.first_awaited(); !runs.empty() && runs.front().first <= first;)
+    runs.pop_front();
   const std::size_t usual = decoder.usual_pinned_bytes() + usual_solving_bytes();
   if (decoder.solving_bytes() <= usual) return;
   decoder.drop_given_up();
@@ -109,12 +114,20 @@ void BulkReceiver::take_manifest(const wire::Block& block, const OnBlock& on_blo
     ++place;
   }
   for (const wire::ManifestFrame::Stream& stream : manifest->streams) {
-    if (wanted[stream.name]) follow_stream(stream, stream.window.next_row + rows[stream.name]);
+    if (wanted[stream.name]) follow_stream(stream, stream.window.next_row + rows[stream.name], block.arrival);
   }
   vouchers_.expect(
       {wire::Flow::kBulk, block.label.sender(), manifest->first_number}, manifest->packets.size(),
       std::move(vouchers), block.arrival,
       [&](const Role& role, const wire::RowPacket& packet) { use(role, packet, block.arrival, on_block); });
+}
+
+wire::ByBulkStream<Duration> BulkReceiver::mending_times() const {
+  wire::ByBulkStream<Duration> times{};
+  for (const auto& [name, stream] : streams_) {
+    if (!stream.runs.empty()) times[name] = stream.runs.back().second - stream.runs.front().second;
+  }
+  return times;
 }
 
 DecoderRoom BulkReceiver::room_of(wire::BulkStream stream) const {

@@ -1,6 +1,7 @@
 // Follows the manifests, gives out the frames of the bulk streams, and recovers those that were lost.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -61,6 +62,8 @@ class BulkReceiver {
   void set_short_of_time(bool is_short) { short_of_time_ = is_short; }
   void set_cache_bytes(std::size_t bytes);
 
+  /// For how long each stream has been mending its oldest lost row, as of its last manifest.
+  [[nodiscard]] wire::ByBulkStream<Duration> mending_times() const;
   [[nodiscard]] std::size_t cache_bytes() const { return memory_.cache_bytes; }
   /// It counts what it pins among the cache's chunks too.
   [[nodiscard]] std::size_t memory_bytes() const;
@@ -78,11 +81,13 @@ class BulkReceiver {
   struct Stream {
     std::shared_ptr<BulkDecoder> decoder;
     std::uint64_t last_manifest = 0;
+    /// The end of each run's rows and when its manifest came, from the run with the first awaited row on.
+    std::deque<std::pair<std::uint64_t, Instant>> runs;
   };
 
   /// Says whether the manifest is of the newest streams, and moves on to them if they are new.
   bool follow_streams(const wire::ManifestFrame& manifest, const wire::BlockLabel& label);
-  void follow_stream(const wire::ManifestFrame::Stream& stream, std::uint64_t end);
+  void follow_stream(const wire::ManifestFrame::Stream& stream, std::uint64_t end, Instant arrival);
   void close_streams(const std::function<bool(wire::BulkStream, const Stream&)>& is_over);
   [[nodiscard]] bool is_of_use(const Role& role);
   void use(const Role& role, const wire::RowPacket& packet, Instant arrival, const OnBlock& on_block);

@@ -37,8 +37,8 @@ struct AirSettings {
   std::size_t terminal_cache_bytes = 64'000'000;  ///< What terminals have. Repair is sized for it.
   double design_loss = 0.01;                      ///< The usual packet loss, which parity is sized for.
   /// The mean length of the bursts of loss that come besides, up to one every five seconds. A feed that has
-  /// never declared them is sized for long ones.
-  Duration design_burst = std::chrono::milliseconds(200);
+  /// never declared them keeps the sums of release 0.6.0.
+  Duration design_burst = std::chrono::milliseconds(150);
   /// How often keys and prices are to air. They air more often where that costs other reads little.
   Duration price_period = std::chrono::seconds(15);
   /// The most of the air that old versions take. Unless it is set, that depends on the market and its

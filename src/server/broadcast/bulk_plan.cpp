@@ -23,6 +23,12 @@ constexpr double kSumsForLoss = 0.9;
 constexpr double kLeastBurstsInWindow = 13.5;
 constexpr double kMostBurstsInWindow = 36;
 constexpr double kShortestWindowSeconds = 4;
+/// Bursts queue for the sums that steady loss leaves. One terminal in a hundred is still mending one after so
+/// many times what the mean burst takes. See journal/lost-turns.md.
+constexpr double kBurstsInBacklog = 5;
+/// The share of sums gives that first number in this time. Terminals keep less than the longest window, and
+/// with a fifth of sums, two reads in a hundred lost a turn in bursts of 200 ms.
+constexpr double kSecondsForLeastBursts = 12;
 /// The sums thin out between one cache and so many, so that they do not flap at the edge.
 constexpr double kCachesForDeclaredSums = 1.1;
 /// Just beyond the cache no memory is spare for a backlog, so a terminal must catch up so many times faster.
@@ -81,7 +87,7 @@ StreamPlan plan_flat_stream(const AirSettings& settings, const StreamPlan& stron
 double declared_sums_share(const AirSettings& settings) {
   return std::max(
       kLeastSumsShare + kSumsForLoss * settings.design_loss,
-      settings.design_loss + kLeastBurstsInWindow * seconds(settings.design_burst) / kWindowSeconds.first);
+      settings.design_loss + kLeastBurstsInWindow * seconds(settings.design_burst) / kSecondsForLeastBursts);
 }
 
 BulkPlan plan_streams(const AirSettings& settings, std::span<const wire::DiskPlan> disks,
@@ -123,6 +129,9 @@ BulkPlan plan_streams(const AirSettings& settings, std::span<const wire::DiskPla
     plans[stream].window_bytes = std::clamp(static_cast<std::size_t>(kept * kShareOfKeptPages * part), copied,
                                             wire::kMostStreamWindowBytes);
     if (plans[stream].window_bytes > copied) plans[stream].terminal_share = kShareForLentRows;
+    plans[stream].mending = from_seconds(std::min(
+        kBurstsInBacklog * seconds(settings.design_burst) / (plans[stream].loss - settings.design_loss),
+        seconds(plans[stream].window)));
   }
   return plan;
 }

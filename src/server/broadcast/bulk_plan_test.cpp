@@ -24,7 +24,7 @@ int rows_for_each_sum(const AirSettings& settings, double caches) {
 TEST(BulkPlan, SizesTheFlatDisksSumsForTheDeclaredLink) {
   EXPECT_EQ(rows_for_each_sum(declaring(0.01, kUsualBurst), 3), 15);
   EXPECT_EQ(rows_for_each_sum(declaring(0.1, kUsualBurst), 3), 6);
-  EXPECT_EQ(rows_for_each_sum(declaring(0.01, 200ms), 3), 4);
+  EXPECT_EQ(rows_for_each_sum(declaring(0.01, 200ms), 3), 3);
   EXPECT_EQ(rows_for_each_sum(declaring(0.2, kUsualBurst), 3), 3);
 }
 

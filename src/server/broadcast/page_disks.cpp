@@ -21,6 +21,10 @@ constexpr double kShareForShown = 1.0 / 16;
 /// A group leaves it only once it passes that by so much.
 constexpr double kSlackToStay = 1.25;
 
+/// For pages that are being mended, a disk goes back by at most this part of a turn in all, or of its
+/// sender's time. So it turns on however often the sender changes.
+constexpr int kSetbackDivisor = 16;
+
 constexpr std::array kTurningDisks{kQuickDisk, kFlatDisk};
 
 }  // namespace
@@ -106,6 +110,7 @@ void PageDisks::follow(const AirPlan& plan) {
 }
 
 void PageDisks::start(const Bookmark& bookmark, Instant now) {
+  started_ = now;
   rows_.start(bookmark.row_wait);
   for (const Disk disk : kTurningDisks) {
     const Bookmark::Turn& turn = bookmark.turns[disk];
@@ -139,10 +144,13 @@ void PageDisks::retract_since(Instant time) {
 
 void PageDisks::mark(Bookmark& bookmark, Instant unsure_from) const {
   bookmark.row_wait = rows_.longest_wait();
+  const Duration most = std::min(unsure_from - started_, periods_[kFlatDisk]) / kSetbackDivisor;
+  const Duration setback = std::clamp(most - transit_, Duration(), mending_);
   // The place is where the monitors have got to, so a successor cannot tell which pages are about to leave.
   for (const Disk disk : kTurningDisks)
-    bookmark.turns[disk] = {turning_[disk].cursor.page_at(unsure_from),
-                            meter_without_next_pages(disk).waits(clock_.on_air())};
+    bookmark.turns[disk] = {
+        turning_[disk].cursor.page_at(unsure_from - (disk == kFlatDisk ? setback : Duration())),
+        meter_without_next_pages(disk).waits(clock_.on_air())};
 }
 
 bool PageDisks::is_due(Disk disk, Instant now) const {

@@ -38,7 +38,13 @@ class PageDisks {
   void start(const Bookmark& bookmark, Instant now);
   /// Has what was given out from this time on aired again, since its blocks may not have been finished.
   void retract_since(Instant time);
-  /// Leaves out what was given out from `unsure_from` on.
+  /// Terminals may be mending the flat disk's pages for this long. A successor's sums are of no use for that,
+  /// and a page that stays lost costs a turn. Every bookmark leaves out `transit` besides.
+  void set_mending(Duration span, Duration transit) {
+    mending_ = span;
+    transit_ = transit;
+  }
+  /// Leaves out what was given out from `unsure_from` on, and what terminals may still be mending.
   void mark(Bookmark& bookmark, Instant unsure_from) const;
 
   /// What is due next, if anything is. No frame is to be much larger than `frame_bytes`. To have enough pages
@@ -108,6 +114,9 @@ class PageDisks {
   ByDisk<double> disk_bytes_{};
   ByDisk<double> air_{};
   ByDisk<Duration> periods_{};
+  Duration mending_{};
+  Duration transit_{};
+  Instant started_;
   ByDisk<double> served_{};  ///< In seconds of each one's own air. The one that has had least goes next.
 };
 

@@ -35,6 +35,7 @@ class Schedule {
   void interrupted(Instant since);
   /// Leaves out the frames given from `unsure_from` on.
   [[nodiscard]] Bookmark bookmark(Instant unsure_from) const;
+  void set_mending(Duration span, Duration transit) { disks_.set_mending(span, transit); }
   /// `load` gives the link, the reports and what terminals need for packets. The schedule knows the rest.
   void replan(Instant now, const AirSettings& settings, AirLoad load, bool sending);
 

@@ -100,16 +100,33 @@ GroupSet CachePolicy::groups_with_room() const {
 bool CachePolicy::has_lately_evicted(Instant now) const { return evicted_ && now - *evicted_ < kLately; }
 
 std::size_t CachePolicy::lasting_page_bytes() const {
-  if (holds_.empty() || !has_lately_evicted(tidied_)) return SIZE_MAX;
-  std::size_t bytes = 0;
-  for (GroupSet groups = groups_of(kOtherSection) & layout_.all_groups(); groups != 0;)
-    bytes += pages_.table(take_lowest(groups)).page_bytes();
+  const GroupSet valued = valued_groups(share_);
+  if ((holds_.empty() && valued == 0) || !has_lately_evicted(tidied_)) return SIZE_MAX;
+  std::size_t kept = 0;
   std::size_t taken = share_of(share_, kRunningSumsShare);
+  double evictable = 1;
+  double aired = 1;
+  for (GroupSet groups = groups_of(kOtherSection) & layout_.all_groups(); groups != 0;) {
+    const GroupIndex group = take_lowest(groups);
+    const wire::DiskPlan& plan = disks_.plan(group);
+    if (plan.kind != wire::DiskPlan::Kind::kPages) continue;
+    const std::size_t held = pages_.table(group).page_bytes();
+    if ((valued & only(group)) != 0) {
+      taken += std::max<std::size_t>(plan.bytes, held) - held;
+      if (plan.period == disks_.plan(kFirstGroup).period) continue;
+    } else {
+      kept += held;
+      evictable += static_cast<double>(plan.bytes);
+    }
+    aired += static_cast<double>(plan.bytes);
+  }
   for (const ReportRing& ring : rings_) {
     const Version lately = std::min(ring.head() - ring.tail(), disks_.versions_in(kUsualPageLag));
-    taken += ring.bytes_between(ring.head() - lately, ring.head()) * (kForesight / kUsualPageLag);
+    if (!holds_.empty())
+      taken += ring.bytes_between(ring.head() - lately, ring.head()) * (kForesight / kUsualPageLag);
   }
-  return bytes - std::min(bytes, taken);
+  // Valued pages lie among the others, and a sum needs both.
+  return share_of(kept - std::min(kept, taken), aired / evictable);
 }
 
 bool CachePolicy::lacks_pages(GroupSet groups) const {
@@ -181,6 +198,10 @@ Version CachePolicy::spare_through(Section section, Keep keep) const {
     if (snapshot.followed[section] >= ring.tail()) through = std::min(through, snapshot.followed[section]);
   }
   if (keep == Keep::kForSnapshots) return std::min(through, oldest_hold(section));
+  if (lacks_pages(groups_of(section) & layout_.all_groups())) {
+    const Version mended = disks_.versions_in(mending_[section] + kUsualPageLag);
+    through = std::min(through, ring.head() - std::min(ring.head(), mended));
+  }
   return std::min({through, oldest_hold(section), ring.last_before_window()});
 }
 

@@ -65,6 +65,10 @@ class CachePolicy {
   void set_short_of_time(bool is_short) { short_of_time_ = is_short; }
   /// For how long pages have aired since the last that was heard, if a stall may have lost them.
   void set_unheard(Duration span) { unheard_ = span; }
+  /// For how long each stream has been mending lost pages. They will be of use only with every report since.
+  void set_mending(const wire::ByBulkStream<Duration>& times) {
+    mending_ = {times[wire::kQuickStream], std::max(times[wire::kQuickStream], times[wire::kFlatStream])};
+  }
   /// Those of these groups that fit are evicted only just before the first group.
   void keep_for_valuations(const ValuedGroups& groups) { valued_ = groups; }
   /// What they take, if this channel had the whole cache.
@@ -97,9 +101,8 @@ class CachePolicy {
   [[nodiscard]] std::size_t memory_bytes() const;
   /// Whether the market's pages are smaller than the cache.
   [[nodiscard]] bool has_room_for_all() const { return groups_with_room() == layout_.all_groups(); }
-  /// How much of the other section's pages will be left once open snapshots have held their reports for a
-  /// while
-  /// longer. There is no bound unless those evict pages.
+  /// How much of the flat stream's latest pages will be left in a while, when open snapshots hold more
+  /// reports and more of the valued groups has come. There is no bound unless those evict pages.
   [[nodiscard]] std::size_t lasting_page_bytes() const;
   /// Whether no saving can bring the terminal within its limit.
   [[nodiscard]] bool models_pass_limit() const { return reader_.memory_bytes() > cache_bytes_; }
@@ -182,6 +185,7 @@ class CachePolicy {
   BySection<double> lag_{};  ///< In versions: how late pages have lately come.
   bool short_of_time_ = false;
   Duration unheard_{};
+  BySection<Duration> mending_{};
   std::array<std::size_t, 3> claimed_bytes_{};
   Instant weighed_;
   Instant tidied_;

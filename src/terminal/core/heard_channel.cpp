@@ -30,6 +30,7 @@ void HeardChannel::on_commit(const Commit& commit) {
 
 void HeardChannel::advance(Instant now) {
   tuner_.advance(now, read_load());
+  if (LocalCache* cache = tuner_.cache()) cache->policy().set_mending(tuner_.receiver().mending_times());
   const wire::ReceiverCounters counters = tuner_.receiver().counters();
   signal_.observe(counters, tuner_.old_lineage_blocks(), now);
   losses_.observe(counters, tuner_.beacon(), now);
