@@ -43,6 +43,7 @@ Start with [the job and the baseline](job-and-baseline.md), then [the flat disks
 | [starved-reads](starved-reads.md) | Spend idle air on repair, and let range reads and added fields finish. A small feed is back 0.6 s after a 10 s fade, where it took 3 s. | |
 | [late-pages](late-pages.md) | Log the edits of what a read lacks, and follow its pages of keys. Reads now end in a cache that is smaller than the reports behind a page. | |
 | [declared-link](declared-link.md) | Size the sums of whole records for the declared link, and protect prices in any weather. `memo` fell from 64 s to 47. | |
+| [lost-turns](lost-turns.md) | Go back at a takeover, keep the ring for late repairs, and foresee what kept names evict. The p99 of `memo` fell from 92 s to 51. | |
 | [near-the-cache](near-the-cache.md) | List each field's words, and gather links while a snapshot waits. `registry` fell from 10 s to 5.4, and from 20 s where reads follow links. | |
 | [reversible-reports](reversible-reports.md) | Air differences and masks, which a snapshot can undo. `brief` fell from 52 s to 46, and no snapshot aborted in a burst, where up to half had. | |
 | [old-values-share](old-values-share.md) | Rank the trails of snapshots, and queue only a short burst's old values. Reads that follow keys end with no old values, and half as many snapshots abort in a burst. | |
