@@ -35,7 +35,7 @@ Publisher::Publisher(const PublisherSettings& settings, std::uint32_t number)
       lines_(settings.updates->lines()),
       number_(number),
       line_(number),
-      spelled_(*settings.updates, settings.key_field, number, settings.count),
+      spelled_(*settings.updates, settings.key_field, number, settings.count, settings.ahead_bytes),
       outbox_(settings.record),
       server_(number % settings.servers.size()),
       connection_(settings.servers[server_]) {}

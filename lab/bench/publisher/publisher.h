@@ -13,10 +13,11 @@ namespace kestrel::lab::publisher {
 struct PublisherSettings {
   const workload::Updates* updates = nullptr;
   std::string key_field;
-  std::vector<os::UdpAddress> servers;  ///< In the order in which a publisher tries them.
-  recording::Time start;                ///< The workload's time zero.
-  std::size_t count = 1;                ///< Of publishers. They take the lines in turn.
-  Duration patience{};                  ///< For the last outcomes.
+  std::vector<os::UdpAddress> servers;         ///< In the order in which a publisher tries them.
+  recording::Time start;                       ///< The workload's time zero.
+  std::size_t count = 1;                       ///< Of publishers. They take the lines in turn.
+  std::size_t ahead_bytes = kUsualAheadBytes;  ///< What each may spell before it is due.
+  Duration patience{};                         ///< For the last outcomes.
   /// Is given each BatchEnded and PublisherStopped, on any thread.
   std::function<void(const recording::Event&)> record;
 };

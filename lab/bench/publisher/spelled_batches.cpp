@@ -6,9 +6,8 @@
 namespace kestrel::lab::publisher {
 namespace {
 
-// Enough that spelling a batch of 50,000 records holds up no other.
-constexpr std::size_t kMostSpelledBytes = std::size_t{16} << 20U;
-constexpr std::size_t kMostSpelledBatches = 1024;
+// Small batches count as this much, so that not too many are spelled ahead.
+constexpr std::size_t kLeastBatchBytes = std::size_t{16} << 10U;
 
 void spell(const workload::UpdateBatch& batch, std::string_view key_field, std::string& commands) {
   std::vector<std::string_view> words;
@@ -27,8 +26,9 @@ void spell(const workload::UpdateBatch& batch, std::string_view key_field, std::
 }  // namespace
 
 SpelledBatches::SpelledBatches(const workload::Updates& updates, std::string key_field, std::size_t first,
-                               std::size_t step)
-    : spelling_(std::async(std::launch::async, [this, &updates, key = std::move(key_field), first, step] {
+                               std::size_t step, std::size_t most_bytes)
+    : most_bytes_(most_bytes),
+      spelling_(std::async(std::launch::async, [this, &updates, key = std::move(key_field), first, step] {
         workload::UpdateBuffer buffer;
         std::string commands;
         for (std::size_t line = first; line < updates.lines().size() && !stop_.stop_requested();
@@ -43,7 +43,7 @@ SpelledBatches::SpelledBatches(const workload::Updates& updates, std::string key
 void SpelledBatches::push(std::string commands) {
   std::unique_lock lock(mutex_);
   room_.wait(lock, stop_.get_token(),
-             [this] { return bytes_ < kMostSpelledBytes && ready_.size() < kMostSpelledBatches; });
+             [this] { return std::max(bytes_, ready_.size() * kLeastBatchBytes) < most_bytes_; });
   bytes_ += commands.size();
   ready_.push_back(std::move(commands));
 }

@@ -9,11 +9,14 @@
 
 namespace kestrel::lab::publisher {
 
+/// Enough that spelling a batch of 50,000 records holds up no other.
+inline constexpr std::size_t kUsualAheadBytes = std::size_t{16} << 20U;
+
 class SpelledBatches {
  public:
   /// Spells the lines `first`, `first + step` and so on. `updates` must outlive it.
-  SpelledBatches(const workload::Updates& updates, std::string key_field, std::size_t first,
-                 std::size_t step);
+  SpelledBatches(const workload::Updates& updates, std::string key_field, std::size_t first, std::size_t step,
+                 std::size_t most_bytes);
   SpelledBatches(const SpelledBatches&) = delete;
   SpelledBatches& operator=(const SpelledBatches&) = delete;
   ~SpelledBatches() { stop_.request_stop(); }
@@ -26,6 +29,7 @@ class SpelledBatches {
  private:
   void push(std::string commands);
 
+  std::size_t most_bytes_;
   std::mutex mutex_;
   std::condition_variable_any room_;
   std::deque<std::string> ready_;

@@ -3,6 +3,7 @@
 
 #include "base/os/stop_signal.h"
 #include "lab/bench/publisher/read_back.h"
+#include "lab/bench/run/feed_options.h"
 #include "lab/bench/run/options.h"
 #include "lab/bench/run/stage.h"
 #include "lab/command.h"
@@ -19,6 +20,7 @@ struct PartOptions {
   recording::PlanSettings plan;
   std::vector<std::string> servers;
   std::size_t publishers = 0;
+  std::size_t ahead_mb = publisher::kUsualAheadBytes >> 20U;
   std::optional<std::int64_t> start_ms;
   Duration length = 24h * 365;
   std::string listen;
@@ -26,6 +28,7 @@ struct PartOptions {
   std::vector<std::string> terminals;
   std::string interface;
   std::filesystem::path terminal_file;
+  std::filesystem::path schema;
   std::string fault;
   bool lost_broadcaster = false;
 
@@ -57,6 +60,7 @@ void play(const PartOptions& options) {
       .servers = parse_addresses(options.servers),
       .start = options.start(),
       .count = options.publishers > 0 ? options.publishers : publisher::publishers_needed(*batches),
+      .ahead_bytes = options.ahead_mb << 20U,
       .patience = log ? 90s : 1s,
       .record = [&](const recording::Event& event) {
         if (const auto* batch = std::get_if<recording::BatchEnded>(&event))
@@ -78,6 +82,13 @@ void play(const PartOptions& options) {
   for (auto& trouble : publisher::record_read_backs(servers, layout, publishers.changed_keys(), *log)) {
     run_log.write(recording::Trouble{recording::now(), std::move(trouble)});
   }
+}
+
+void describe_feed(const PartOptions& options) {
+  const workload::LinkProfile link = workload::read_link_profile(options.workload);
+  fmt::print("--schema={}\n{}\n",
+             write_whole_schema(options.workload, link.channels, options.schema).string(),
+             fmt::join(workload_options(options.workload, link), "\n"));
 }
 
 void carry(const PartOptions& options) {
@@ -121,6 +132,13 @@ void add_parts(CLI::App& app) {
   player.add_option("--to", options->servers, "The servers, as host:port")->required()->delimiter(',');
   add_times(player);
   add_publishers(player, options->publishers);
+  player.add_option("--ahead-mb", options->ahead_mb, "How much each publisher spells ahead, for a burst")
+      ->check(CLI::Range(1, 100'000));
+
+  CLI::App& describe = *app.add_subcommand("describe", "Print a workload's options for `kestrel create`");
+  add_workload(describe, options->workload);
+  describe.add_option("--schema", options->schema, "Where to write the feed's schema")->required();
+  describe.callback([options] { describe_feed(*options); });
 
   add_plan_options(add_part(app, options, "plan", "Write a plan for each terminal of a run",
                             [](const PartOptions& given) {

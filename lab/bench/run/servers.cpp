@@ -3,11 +3,9 @@
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
-#include <nlohmann/json.hpp>
-
 #include "base/os/file.h"
 #include "lab/bench/recording/process_usage.h"
-#include "lab/workload/valuation.h"
+#include "lab/bench/run/feed_options.h"
 
 namespace kestrel::lab::bench {
 namespace {
@@ -27,23 +25,6 @@ void point_terminals_at_downlink(const std::filesystem::path& file, Duration del
   std::ofstream(file) << settings << '\n';
 }
 
-/// The workload's schema, with its channels and its rules of valuation. Gives the file.
-std::filesystem::path write_whole_schema(const std::filesystem::path& workload, const ChannelTable& table,
-                                         std::filesystem::path file) {
-  using Json = nlohmann::ordered_json;
-  Json schema = Json::parse(std::ifstream(workload / "schema.json"));
-  if (const std::filesystem::path rules = workload::valuation_file(workload); exists(rules))
-    schema["valuation"] = Json::parse(std::ifstream(rules));
-  if (table.count() > 1) {
-    Json& channels = schema["channels"] = nullptr;
-    for (const std::string& name : table.names) channels.push_back({{"name", name}});
-    channels[kRestChannel]["prefixes"].push_back("");
-    for (const KeyRoute& route : table.routes) channels[route.channel]["prefixes"].push_back(route.prefix);
-  }
-  std::ofstream(file) << schema;
-  return file;
-}
-
 os::UdpSender multicast_to(const char* group) {
   return link::air_sender({os::UdpAddress::parse(group)}, "lo");
 }
@@ -60,13 +41,10 @@ Servers::Servers(const std::filesystem::path& workload, const workload::LinkProf
     hosts.push_back(network.address(server));
     sites.emplace_back(1, static_cast<char>('A' + network.sites().site_of(server)));
   }
-  CommandLine options;
+  CommandLine options = workload_options(workload, link);
   const auto option = [&options](const char* name, const auto& value) {
     options.insert(options.end(), {name, fmt::to_string(value)});
   };
-  option("--records", (workload / "records.csv").string());
-  if (exists(workload / "popularity.csv")) option("--popularity", (workload / "popularity.csv").string());
-  option("--date-format", "nanoseconds");
   if (encrypted) options.emplace_back("--encrypted");
   option("--servers", size());
   option("--hosts", fmt::format("{}", fmt::join(hosts, ",")));
@@ -75,16 +53,6 @@ Servers::Servers(const std::filesystem::path& workload, const workload::LinkProf
   option("--group", kMonitorGroup);
   option("--interface", "lo");
   option("--send-to", kLinkAddress);
-  option("--rate", link.rate_bits_per_second);
-  option("--max-packet-bytes", link.max_packet_bytes);
-  option("--cache-bytes", link.terminal_cache_bytes);
-  if (link.channels.count() > 1) {
-    for (const workload::TerminalGroup& group : link.groups)
-      option(
-          "--terminal",
-          fmt::format("{}={}", fmt::join(group.channels.empty() ? link.channels.names : group.channels, ","),
-                      group.cache_bytes));
-  }
   create(write_whole_schema(workload, link.channels, folder_.parent_path() / "schema.json"), options, saved);
   point_terminals_at_downlink(
       terminal_file(), link.delay + std::ranges::min(std::span(link.skews).first(link.channels.count())));

@@ -2,7 +2,6 @@
 """Plays a workload on separate machines and checks it. docs/testing.md has the steps."""
 
 import argparse
-import asyncio
 import contextlib
 import functools
 import itertools
@@ -11,18 +10,18 @@ import re
 import shutil
 import sys
 import tempfile
+import time
 import tomllib
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from tls_front import open_front
+from tls_front import front
 
 sys.path.append(str(Path(__file__).resolve().parents[3] / "tests"))
 
 from rig import programs  # noqa: E402
 from rig.programs import Failure, running  # noqa: E402
-from rig.workload import air_options, record_options  # noqa: E402
 
 PUBLISHER = "lab"
 MONITOR_PORT = 7700
@@ -47,8 +46,12 @@ def read_json(file: Path) -> Any:
 def create_feed(options: Options, link: dict[str, int]) -> None:
     feed, workload = options.trial / "feed", options.workload
     machines = [f"--hosts={','.join(options.servers)}", f"--send-to={options.uplink}:{LINK_PORT}"]
+    if options.server_sites:
+        machines.append(f"--sites={','.join(options.server_sites)}")
     access = ["--tls", f"--publisher={PUBLISHER}", "--no-witness"]
-    run("kestrel", "create", feed, *record_options(workload), *air_options(workload), *machines, *access)
+    options.trial.mkdir(parents=True, exist_ok=True)
+    market = programs.run("kestrel-lab", "describe", workload, "--schema", options.trial / "schema.json")
+    run("kestrel", "create", feed, *market.stdout.splitlines(), *machines, *access)
     for number, host in enumerate(options.servers, start=1):
         set_line(feed / f"s{number}/server.toml", "monitor", f'{{ address = "{host}:{MONITOR_PORT}" }}')
     set_line(feed / "terminal.toml", "address", f'"{SITE_GROUP}"')
@@ -82,37 +85,43 @@ def prepare(options: Options) -> None:
     (options.trial / "layout.json").write_text(json.dumps(lay_out(options)))
 
 
-async def publish(options: Options, servers: list[dict[str, Any]]) -> None:
+def servers_of(trial: Path) -> Any:
+    return tomllib.loads((trial / "feed/s1/server.toml").read_text())["servers"]
+
+
+def publish(options: Options) -> None:
+    """Publishes the workload's updates, and then reads a sample back from every server."""
     feed = options.trial / "feed"
-    credential = (feed / f"{PUBLISHER}.credential").read_text().strip()
-    fronts = [
-        await open_front(server["host"], server["port"], feed / "authority.pem", PUBLISHER, credential)
-        for server in servers
-    ]
-    ports = ",".join(f"127.0.0.1:{front.sockets[0].getsockname()[1]}" for front in fronts)
-    where = [options.workload, "--run", options.run, "--to", ports]
-    times = ["--start-ms", options.start_ms, "--seconds", options.seconds]
-    await asyncio.to_thread(run, "kestrel-lab", "play", *where, *times)
-    await asyncio.sleep(LINGER_S)
+    login = feed / "authority.pem", PUBLISHER, (feed / f"{PUBLISHER}.credential").read_text().strip()
+    with contextlib.ExitStack() as fronts:
+        ports = [fronts.enter_context(front(s["host"], s["port"], *login)) for s in servers_of(options.trial)]
+        where = [options.workload, "--run", options.run, "--to", ",".join(f"127.0.0.1:{p}" for p in ports)]
+        times = ["--start-ms", options.start_ms, "--seconds", options.seconds]
+        run("kestrel-lab", "play", *where, *times, "--ahead-mb", options.ahead_mb)
 
 
 def uplink(options: Options) -> None:
     """Carries and taps the air, and publishes."""
     layout = read_json(options.trial / "layout.json")
-    servers = tomllib.loads((options.trial / "feed/s1/server.toml").read_text())["servers"]
     link = read_json(options.workload / "link.json")
     if options.real_delay:
         link["delay_ms"] = 0
     addresses = {
         "listen": f"{layout['uplink']}:{LINK_PORT}",
-        "monitors": ",".join(f"{server['host']}:{MONITOR_PORT}" for server in servers),
+        "monitors": ",".join(f"{server['host']}:{MONITOR_PORT}" for server in servers_of(options.trial)),
         "terminals": ",".join(fed_by(layout["uplink"], layout)),
     }
     flags = [f"--{name}={value}" for name, value in addresses.items()]
     with tempfile.TemporaryDirectory() as folder:
         Path(folder, "link.json").write_text(json.dumps(link))
+        for channels in options.workload.glob("channels.json"):
+            shutil.copy(channels, folder)
         with running("kestrel-lab", "link", folder, "--run", options.run, *flags):
-            asyncio.run(publish(options, servers))
+            if options.no_publishing:
+                time.sleep(options.start_ms / 1000 + options.seconds - time.time())
+            else:
+                publish(options)
+            time.sleep(LINGER_S)
 
 
 def site(options: Options) -> None:
@@ -173,26 +182,30 @@ def parse() -> Options:
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(required=True)
     steps = {}
-    for step in (prepare, uplink, site, check, compare):
+    for step in (prepare, uplink, publish, site, check, compare):
         steps[step] = commands.add_parser(step.__name__, help=step.__doc__)
         steps[step].set_defaults(step=step)
         steps[step].add_argument("workload", type=Path)
-    for step in (prepare, uplink, site):
+    for step in (prepare, uplink, publish, site):
         steps[step].add_argument("trial", type=Path, help="the folder that `prepare` fills")
         steps[step].add_argument("--seconds", type=int, required=True, help="how long to read, or to publish")
-    for step in (uplink, site):
+    for step in (uplink, publish, site):
         steps[step].add_argument("--run", type=Path, required=True, help="a new folder for the recording")
         steps[step].add_argument(
             "--start-ms", type=int, required=True, help="time zero, in Unix milliseconds"
         )
+    for step in (uplink, publish):
+        steps[step].add_argument("--ahead-mb", type=int, default=16, help="what each publisher spells ahead")
     for step in (check, compare):
         steps[step].add_argument("runs", type=Path, nargs="+", help="the uplink's recording and every site's")
     steps[prepare].add_argument("--servers", nargs="+", required=True)
+    steps[prepare].add_argument("--server-sites", nargs="+", help="each server's site, as in A A B B C")
     steps[prepare].add_argument("--uplink", required=True)
     steps[prepare].add_argument("--sites", nargs="+", required=True)
     steps[prepare].add_argument("--relays", nargs="+", default=[], help="between the uplink and the sites")
     steps[prepare].add_argument("--terminals", type=int, default=20)
     steps[uplink].add_argument("--real-delay", action="store_true", help="the network has link.json's delay")
+    steps[uplink].add_argument("--no-publishing", action="store_true", help="another machine runs `publish`")
     steps[site].add_argument("--host", required=True, help="this site or relay, as `prepare` was told it")
     steps[site].add_argument("--record-air", type=Path, help="a file for the air as this site hears it")
     steps[check].add_argument("--result", type=Path, required=True, help="a file for every figure, as JSON")
