@@ -16,6 +16,7 @@
 #include <stdexcept>
 
 #include "base/config/address.h"
+#include "server/cluster/archive_certificate.h"
 
 namespace kestrel::cluster {
 namespace {
@@ -165,6 +166,24 @@ CertifiedKey make_authority(const std::string& name, Key key) {
                          {NID_subject_key_identifier, "hash"}});
 }
 
+CertifiedKey authority_by_secret(ByteView secret) {
+  return make_authority("Kestrel Feed peers", key_from(secret));
+}
+
+CertifiedKey issued_by(const CertifiedKey& authority, const Application& application, const std::string& uses,
+                       const std::string& name) {
+  const auto issuer =
+      own(PEM_read_bio_X509(reader_of(authority.certificate).get(), nullptr, nullptr, nullptr), X509_free);
+  const Key key = parse_key(authority.key);
+  check(X509_check_private_key(issuer.get(), key.get()) == 1);
+  return application.sign(issuer.get(), key.get(),
+                          {{NID_basic_constraints, "critical,CA:FALSE"},
+                           {NID_key_usage, "critical,digitalSignature"},
+                           {NID_ext_key_usage, uses},
+                           {NID_authority_key_identifier, "keyid"},
+                           {NID_subject_alt_name, name}});
+}
+
 }  // namespace
 
 bool is_revoked(const Serials& revoked, const std::string& serial) {
@@ -187,25 +206,26 @@ bool has_untracked_certificates(const std::string& authority, const Serials& rev
 }
 
 CertifiedKey certify_host(const CertifiedKey& authority, const std::string& host) {
-  const auto issuer =
-      own(PEM_read_bio_X509(reader_of(authority.certificate).get(), nullptr, nullptr, nullptr), X509_free);
-  const Key key = parse_key(authority.key);
-  check(X509_check_private_key(issuer.get(), key.get()) == 1);
   if (!config::is_plain_host(host)) throw InputError("a host is an IPv4 address or a name, without a port");
   in_addr address{};
   const bool numeric = inet_pton(AF_INET, host.c_str(), &address) == 1;
-  return Application(host, fresh_key())
-      .sign(issuer.get(), key.get(),
-            {{NID_basic_constraints, "critical,CA:FALSE"},
-             {NID_key_usage, "critical,digitalSignature"},
-             {NID_ext_key_usage, "serverAuth,clientAuth"},
-             {NID_authority_key_identifier, "keyid"},
-             {NID_subject_alt_name, (numeric ? "IP:" : "DNS:") + host}});
+  return issued_by(authority, Application(host, fresh_key()), "serverAuth,clientAuth",
+                   (numeric ? "IP:" : "DNS:") + host);
 }
 
 PeerCertificates certify_by_secret(ByteView secret, const std::string& host) {
-  const CertifiedKey authority = make_authority("Kestrel Feed peers", key_from(secret));
+  const CertifiedKey authority = authority_by_secret(secret);
   return {authority.certificate, certify_host(authority, host)};
+}
+
+PeerCertificates certify_archive(const CertifiedKey& authority) {
+  const Application application(kArchiveName, fresh_key());
+  check(X509_set_serialNumber(application.certificate(), number_of(std::string(kArchiveSerial)).get()) == 1);
+  return {authority.certificate, issued_by(authority, application, "clientAuth", "URI:urn:kestrel:archive")};
+}
+
+PeerCertificates certify_archive_by_secret(ByteView secret) {
+  return certify_archive(authority_by_secret(secret));
 }
 
 std::string serial_of(const std::string& certificate) {
@@ -220,7 +240,9 @@ std::string make_revocation_list(const Serials& revoked) {
   const auto since = own(ASN1_TIME_set(nullptr, 0), ASN1_TIME_free);
   check(X509_CRL_set_version(list.get(), X509_CRL_VERSION_2) == 1 &&
         X509_CRL_set1_lastUpdate(list.get(), since.get()) == 1);
-  for (const std::string& serial : revoked) {
+  Serials refused = revoked;
+  refused.emplace(kArchiveSerial);
+  for (const std::string& serial : refused) {
     if (serial.starts_with(kBefore)) continue;
     const auto entry = own(X509_REVOKED_new(), X509_REVOKED_free);
     check(X509_REVOKED_set_serialNumber(entry.get(), number_of(serial).get()) == 1 &&

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "server/cluster/certificates.h"
+#include "server/cluster/archive_certificate.h"
 
 namespace kestrel::cluster {
 namespace {
@@ -21,8 +21,18 @@ std::string serial_of_caller(const grpc::AuthContext& caller) {
   return texts.empty() ? "" : serial_of({texts.front().begin(), texts.front().end()});
 }
 
+bool is_archive(const grpc::AuthContext& caller) {
+  const auto names = caller.FindPropertyValues(GRPC_X509_CN_PROPERTY_NAME);
+  return !names.empty() && std::string_view(names.front().data(), names.front().size()) == kArchiveName;
+}
+
 grpc::Status ListedCallers::Process(const InputMetadata& metadata, grpc::AuthContext* context,
                                     OutputMetadata* /*consumed*/, OutputMetadata* /*response*/) {
+  if (is_archive(*context)) {
+    // The service itself lets an archive ask only for entries.
+    if (is_call(metadata, ".Peer/Ask") || is_call(metadata, ".Peer/FetchCheckpoint")) return grpc::Status::OK;
+    return {grpc::UNAUTHENTICATED, std::string(kOnlyAnArchive)};
+  }
   // By this a server learns that it has been removed, or tells another that it has been added.
   if (is_call(metadata, ".Supervision/Ask")) return grpc::Status::OK;
   if (const Serials revoked = revoked_(); !revoked.empty() && is_revoked(revoked, serial_of_caller(*context)))

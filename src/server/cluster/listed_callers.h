@@ -11,6 +11,7 @@ namespace kestrel::cluster {
 
 /// Of the certificate that the caller has shown.
 std::string serial_of_caller(const grpc::AuthContext& caller);
+bool is_archive(const grpc::AuthContext& caller);
 
 class ListedCallers final : public grpc::AuthMetadataProcessor {
  public:

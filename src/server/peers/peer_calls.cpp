@@ -2,6 +2,7 @@
 
 #include "base/os/clock.h"
 #include "base/os/file.h"
+#include "server/cluster/archive_certificate.h"
 #include "server/cluster/listed_callers.h"
 #include "server/cluster/rpc_server.h"
 #include "server/cluster/supervisor_link.h"
@@ -174,20 +175,17 @@ class PeerServer::Service final : public Peer::Service {
  public:
   Service(FeedId feed, Handlers handlers) : feed_(feed), handlers_(std::move(handlers)) {}
 
-  grpc::Status Ask(grpc::ServerContext* /*context*/, const Envelope* request, Envelope* answer) override {
-    return attempt(*request, [&] {
-      Reader in(as_bytes(request->body()));
-      const auto kind = static_cast<PeerRequest>(in.fixed<std::uint8_t>());
-      *answer = envelope_of(feed_, handlers_.answer(kind, in.rest()));
-    });
+  grpc::Status Ask(grpc::ServerContext* context, const Envelope* request, Envelope* answer) override {
+    return ask(cluster::is_archive(*context->auth_context()), *request, *answer);
   }
 
   grpc::Status KeepAsking(grpc::ServerContext* context,
                           grpc::ServerReaderWriter<Envelope, Envelope>* stream) override {
     Envelope answer;
     const std::string serial = cluster::serial_of_caller(*context->auth_context());
+    const bool is_archive = cluster::is_archive(*context->auth_context());
     for (Envelope request; stream->Read(&request) && !cluster::is_revoked(handlers_.revoked(), serial);) {
-      if (grpc::Status status = Ask(context, &request, &answer); !status.ok()) return status;
+      if (grpc::Status status = ask(is_archive, request, answer); !status.ok()) return status;
       stream->Write(answer);
     }
     return grpc::Status::OK;
@@ -213,6 +211,15 @@ class PeerServer::Service final : public Peer::Service {
   std::optional<cluster::RpcServer> server;
 
  private:
+  grpc::Status ask(bool is_archive, const Envelope& request, Envelope& answer) const {
+    return attempt(request, [&] {
+      Reader in(as_bytes(request.body()));
+      const auto kind = static_cast<PeerRequest>(in.fixed<std::uint8_t>());
+      if (is_archive && kind != PeerRequest::kEntries) throw InputError(std::string(cluster::kOnlyAnArchive));
+      answer = envelope_of(feed_, handlers_.answer(kind, in.rest()));
+    });
+  }
+
   grpc::Status attempt(const Envelope& request, const std::function<void()>& action) const {
     try {
       if (request.feed() != feed_) throw InputError("it serves another feed");

@@ -4,6 +4,7 @@
 
 #include "base/config/settings_table.h"
 #include "base/os/file.h"
+#include "server/cluster/archive_certificate.h"
 #include "server/settings/peer_key.h"
 
 namespace kestrel::admin {
@@ -12,8 +13,6 @@ namespace {
 constexpr std::string_view kAuthorityFile = "authority.pem";
 constexpr std::string_view kAuthorityKeyFile = "authority.key";
 constexpr std::string_view kServersAuthorityFile = "authority.servers";
-
-std::string read_pem(const std::filesystem::path& file) { return std::string(as_text(os::read_file(file))); }
 
 std::optional<std::string> read_any_pem(const std::filesystem::path& file) {
   return exists(file) ? std::optional(read_pem(file)) : std::nullopt;
@@ -30,6 +29,8 @@ settings::TlsFiles write_pems(const std::filesystem::path& folder,
 }
 
 }  // namespace
+
+std::string read_pem(const std::filesystem::path& file) { return std::string(as_text(os::read_file(file))); }
 
 std::string TlsFolder::serial() const {
   return cluster::serial_of(among_servers.value_or(for_publishers).own.certificate);
@@ -62,6 +63,10 @@ TlsFolder Certifier::certify(const std::string& host) const {
     issued.among_servers = {*servers_authority_,
                             cluster::certify_host({*servers_authority_, authority_.key}, host)};
   return issued;
+}
+
+cluster::PeerCertificates Certifier::certify_archive() const {
+  return cluster::certify_archive({servers_authority_.value_or(authority_.certificate), authority_.key});
 }
 
 void Certifier::save(const std::filesystem::path& folder) const {

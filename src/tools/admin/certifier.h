@@ -30,6 +30,7 @@ class Certifier {
   void renew();
 
   [[nodiscard]] TlsFolder certify(const std::string& host) const;
+  [[nodiscard]] cluster::PeerCertificates certify_archive() const;
 
   /// Writes the files authority.*.
   void save(const std::filesystem::path& folder) const;
@@ -43,6 +44,7 @@ class Certifier {
   std::optional<std::string> servers_authority_;
 };
 
+std::string read_pem(const std::filesystem::path& file);
 [[nodiscard]] bool has_authority_in(const std::filesystem::path& folder);
 /// Of the certificate that other servers see.
 std::string serial_in(const settings::TlsFiles& files);

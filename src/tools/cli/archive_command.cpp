@@ -38,7 +38,8 @@ struct RunArchive {
 
   void declare(CLI::App& app) {
     app.add_option("folder", folder, "The archive")->required();
-    auto* records = app.add_option("--config", config_file, "Record the feed, by any server's server.toml");
+    auto* records = app.add_option("--config", config_file,
+                                   "Record the feed, by the archive.toml from `kestrel certify --archive`");
     app.add_option("--max-size", most_bytes, "Delete the oldest history beyond this size, such as 500GB")
         ->transform(CLI::AsSizeValue(true))
         ->needs(records);
@@ -77,11 +78,11 @@ struct RunArchive {
   }
 
   [[nodiscard]] std::jthread start_recording() const {
-    const settings::ServerConfig config = settings::load_server_config(config_file);
+    const auto bundle = admin::ArchiveBundle::load(config_file);
     return std::jthread(
-        [config, list_file = archive::server_list_file(folder),
-         recorder = std::make_unique<archive::Recorder>(folder, config.feed, most_bytes)](
-            const std::stop_token& stop) { archive::follow(config, list_file, *recorder, stop); });
+        [bundle, list_file = archive::server_list_file(folder),
+         recorder = std::make_unique<archive::Recorder>(folder, bundle.feed, most_bytes)](
+            const std::stop_token& stop) { archive::follow(bundle, list_file, *recorder, stop); });
   }
 };
 
