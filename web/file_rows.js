@@ -3,9 +3,17 @@
 import { aliasField, isOpen, lazyMenu, menu } from "./questions.js";
 import { make } from "./text.js";
 
+const nameOf = (column) => column.text || `column ${column.column + 1}`;
+
+/** A narrow screen has no room for columns, so there each cell shows the name of its own. */
+function labelled(cell, column) {
+  if (column) cell.dataset.column = nameOf(column);
+  return cell;
+}
+
 function rolesRow(columns, choices) {
   const role = (column) =>
-    make("th", {}, menu(column, choices[column.id], `Role of ${column.text || `column ${column.column + 1}`}`), make("small", {}, column.why));
+    labelled(make("th", {}, menu(column, choices[column.id], `Role of ${nameOf(column)}`), make("small", {}, column.why)), column);
   return make("tr", { className: "roles" }, make("th", {}, "Line"), make("th", {}, "Is"), make("th", {}, "Alias"), ...columns.map(role));
 }
 
@@ -21,7 +29,7 @@ function fileRow(row, columns, review, asked, choices) {
     make("th", {}, String(row.line)),
     make("td", {}, lazyMenu(question, choices[row.id], `Line ${row.line}`), make("small", {}, question.why ?? "")),
     make("td", {}, ...(aliased ? aliasField(alias, symbol) : [])),
-    ...row.cells.map((cell) => make("td", { title: cell }, cell)),
+    ...row.cells.map((cell, at) => labelled(make("td", { title: cell }, cell), row.is !== "header" && columns[at])),
   );
 }
 

@@ -72,6 +72,16 @@ def test_no_page_is_green_while_a_full_air_refuses_writes(make_feed, all_say, br
     all_say(feed.servers, True, "The feed is healthy")
 
 
+def test_a_caution_that_refuses_nothing_does_not_say_that_writes_are_refused(make_feed, browser):
+    (server,) = make_feed().servers
+    browser.get(f"http://{server.host}:{server.status_port}/")
+    slow = server.status() | {"cautions": ["Writes have waited up to 3 s."]}
+    said = browser.execute_script(
+        "announceHealth(arguments[0]); return document.getElementById('state').textContent", slow
+    )
+    assert "on air" in said and "have waited" in said and "refus" not in said
+
+
 def test_a_paused_servers_page_stops_being_green_before_its_request_times_out(make_feed, browser):
     server = make_feed().servers[0]
     browser.get(f"http://{server.host}:{server.status_port}/")

@@ -373,3 +373,24 @@ def test_a_file_in_another_language_is_valued_and_its_text_stays_text(page):
     page.shows_unconfirmed("550.00")
     assert page.find("#file-rows").text.count(MARKUP) >= 3
     assert not page.browser.find_elements(By.TAG_NAME, "img")
+
+
+CUT_MENUS = """
+    const ruler = document.createElement("canvas").getContext("2d");
+    return [...document.querySelectorAll("#review select")].filter((menu) => {
+        ruler.font = getComputedStyle(menu).font;
+        return ruler.measureText(menu.selectedOptions[0].text).width > menu.clientWidth - 30;
+    }).map((menu) => menu.ariaLabel);
+"""
+
+
+def test_the_review_needs_no_sideways_scroll_on_a_phone_and_cuts_no_menu(page):
+    page.resize(390)
+    page.open(
+        "Instr,Description of the security,Pos,Avg\nAAPL,Apple Inc,1000000,90\nCASH,,5000,\n", "Confirm"
+    )
+    page.pick("Role of Avg", "unit cost")
+    wait_until(lambda: "Take back" in page.control("Role of Avg").text)
+    assert page.run(CUT_MENUS) == []
+    table = page.find("#file-table")
+    assert table.get_property("scrollWidth") == table.get_property("clientWidth") and "1000000" in table.text

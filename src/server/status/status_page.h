@@ -86,7 +86,7 @@ function channels(list) {
 
 function announceHealth({healthy, problems, cautions, broadcaster, silent_publishers: silent}) {
   if (!healthy) return announce(["The feed is NOT healthy.", ...problems, ...cautions], "");
-  if (cautions.length) return announce(["The feed is on air, but is refusing writes.", ...cautions], "caution");
+  if (cautions.length) return announce(["The feed is on air, but needs attention.", ...cautions], "caution");
   if (silent.length)
     return announce(["The feed is on air, but some prices may be frozen.",
                      `These publishers are silent: ${silent.join(", ")}.`], "caution");
