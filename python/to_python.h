@@ -5,6 +5,7 @@
 #include <pybind11/stl.h>
 
 #include "gil.h"
+#include "kestrel/tape.h"
 #include "kestrel/valuation.h"
 
 namespace kestrel::python {
@@ -49,6 +50,7 @@ py::object to_python(const Answer& answer);
 py::object to_python(const std::optional<Answer>& piece);
 py::object to_python(const Progress& progress);
 py::object to_python(std::optional<WatchUpdate> update, WatchAnswers* whole_answers);
+py::object to_python(const std::optional<TapeUpdate>& update);
 py::list to_python(const FeedInfo& feed);
 py::object to_python(const TerminalStatus& status);
 py::object to_python(const std::vector<KeyHandle>& handles);

@@ -44,6 +44,21 @@ public final class Answer extends Owner {
     return use(answer -> answer.getInt(52) != 0);
   }
 
+  /** How many of a tape's entries came just before the first row, and expired unseen. */
+  public long lost() {
+    return use(answer -> answer.getLong(56));
+  }
+
+  /** How many of the entries that a tape gave last have been taken back by a restore. */
+  public long withdrawn() {
+    return use(answer -> answer.getLong(64));
+  }
+
+  /** The `after` with which a tape goes on from here. */
+  public String position() {
+    return use(answer -> C.text(answer, 72));
+  }
+
   public List<Omission> leftOut() {
     return use(answer -> Arrays.stream(answer.getPointer(40).getPointerArray(0))
         .map(at -> new Omission(C.text(at, 0), C.text(at, 8), C.text(at, 16), Status.values()[at.getInt(24)]))

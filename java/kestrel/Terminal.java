@@ -34,6 +34,23 @@ public final class Terminal extends Owner {
         asked -> C.result(out -> C.kestrel_watch_new(terminal, asked, changes ? 1 : 0, out)))));
   }
 
+  /** Follows a tape after that id, or with null from its oldest entry. With no fields it gives all. */
+  public Tape tape(String name, String after, String... fields) {
+    return tape(name, after, -1, fields);
+  }
+
+  /** The same, from so many of its newest entries. */
+  public Tape tape(String name, long last, String... fields) {
+    if (last < 0) throw new IllegalArgumentException("the count is negative");
+    return tape(name, null, last, fields);
+  }
+
+  private Tape tape(String name, String after, long last, String[] fields) {
+    Pointer names = fields.length == 0 ? null : C.list(List.of(fields));
+    return new Tape(use(terminal -> C.result(
+        out -> C.kestrel_tape_new(terminal, C.whole(name), names, C.whole(after), last, out))));
+  }
+
   public Snapshot pin() {
     return pin(Instant.EPOCH);
   }

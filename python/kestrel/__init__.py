@@ -2,6 +2,7 @@
 
 from kestrel._native import Canceller, Handle
 from kestrel.publisher import Publisher, PublisherStopped, Receipt
+from kestrel.tape import Tape
 from kestrel.terminal import Portfolio, Snapshot, Terminal, Transaction, Watch
 from kestrel.values import (
     Aborted,
@@ -18,6 +19,7 @@ from kestrel.values import (
     Stale,
     Stamp,
     Status,
+    TapeUpdate,
     Unavailable,
     Update,
     Valuation,
@@ -47,6 +49,8 @@ __all__ = [
     "Stale",
     "Stamp",
     "Status",
+    "Tape",
+    "TapeUpdate",
     "Terminal",
     "Transaction",
     "Unavailable",

@@ -17,12 +17,12 @@ from datetime import datetime
 from operator import attrgetter
 from typing import Any, Optional, Union
 
-from kestrel import terminal
+from kestrel import tape, terminal
 from kestrel._last_check import LastCheck, this_thread
 from kestrel._loop_threads import LoopThreads
 from kestrel._native import Canceller, Handle, Wait
 from kestrel.terminal import Keys, Names, Result
-from kestrel.values import Answer, Cancelled, Field, Stamp, Status, Unavailable, Update, Valuation
+from kestrel.values import Answer, Cancelled, Field, Stamp, Status, TapeUpdate, Unavailable, Update, Valuation
 
 _MOST_ROWS_ON_THE_LOOP = 100
 _LONGEST_WAIT_FOR_THE_LOOP = 0.5
@@ -217,6 +217,41 @@ class Watch:
         self.close()
 
 
+class Tape:
+    def __init__(self, blocking: tape.Tape) -> None:
+        self.blocking = blocking
+
+    async def next(self, *, timeout: float = terminal.DEFAULT_TIMEOUT) -> Optional[TapeUpdate]:
+        """For one task at a time. What a cancelled call would have given comes again."""
+        check = LastCheck(self.blocking._departures, timeout)
+        check.awaits_turn = False
+        was_overtaken = False
+        while (update := await _in_order(self.blocking._take, check.time_left, was_overtaken)) is not None:
+            update = self.blocking._checked(update, check)
+            if update is not None or (was_overtaken and not check.time_left > 0):
+                break
+            was_overtaken = True
+        return self.blocking._given(update)
+
+    def close(self) -> None:
+        self.blocking.close()
+
+    async def __aiter__(self) -> AsyncIterator[TapeUpdate]:
+        """Each update, until it is closed."""
+        try:
+            while (update := await self.next(timeout=math.inf)) is not None:
+                yield update
+        except Cancelled:
+            if self.blocking._native is not None:
+                raise
+
+    def __enter__(self) -> Tape:
+        return self
+
+    def __exit__(self, *failure: object) -> None:
+        self.close()
+
+
 class Portfolio:
     def __init__(self, blocking: terminal.Portfolio) -> None:
         self.blocking = blocking
@@ -237,6 +272,9 @@ class Terminal(_Reader):
 
     async def watch(self, keys: Keys = (), fields: Optional[Names] = None, **options: Any) -> Watch:
         return Watch(await _on_thread(self.blocking.watch, keys, fields, **options))
+
+    async def tape(self, name: str, fields: Optional[Names] = None, **options: Any) -> Tape:
+        return Tape(self.blocking.tape(name, fields, **options))
 
     async def pin(self, at: Union[None, int, datetime] = None) -> Snapshot:
         return Snapshot(await _on_thread(self.blocking.pin, at))

@@ -33,8 +33,10 @@ from kestrel.values import Error, Refused
 
 Published = Union[None, int, float, Decimal, str, bytes, datetime]
 Records = Mapping[str, Mapping[str, Published]]
+Entries = Mapping[str, Iterable[Mapping[str, Published]]]
 
 _MOST_UNANSWERED = 4096
+_USUAL_TAPE_LENGTH = 100_000
 _REPLY_TIMEOUT = 5.0
 """Short, to leave a paused server soon. Leaving a slow one costs only a repeat."""
 _PING_LIFETIME = 1.0
@@ -48,10 +50,15 @@ _KEPT_TEXTS = ", with the present text of "
 _log = logging.getLogger(__name__)
 
 
-class Receipt(NamedTuple):
+class _Place(NamedTuple):
     version: int
     position: int
     """Among the batches of that version."""
+
+
+class Receipt(_Place):
+    ids: tuple[str, ...] = ()
+    """Of the entries that it appended, in order."""
 
 
 class PublisherStopped(Error):
@@ -70,6 +77,8 @@ class _Batch:
     """Those given `bytes`. A field of another type would take the hex for its value."""
     changes: dict[str, list[str]] = field(default_factory=dict)
     """The fields that it sets, by key. An empty name stands for a delete, or for any that it clears."""
+    appends: int = 0
+    """They are its last commands."""
     expires: float = math.inf
     """From then on it is sent without its commands."""
     heard: float = 0
@@ -78,6 +87,12 @@ class _Batch:
 
     def refuse(self, reason: str) -> None:
         self.refusal, self.commands, self.hex_fields, self.changes = str(reason), [], set(), {}
+
+    def receipt(self, place: list[Reply], replies: list[Reply]) -> Receipt:
+        receipt = Receipt._make(place)
+        if self.appends:
+            receipt.ids = tuple(map(str, replies[-self.appends :]))
+        return receipt
 
     def stays_too_long(self, reply: Reply, earlier: Mapping[str, set[str]]) -> bool:
         """Whether it is refused for a record's length, which no `earlier` change can have shortened."""
@@ -140,9 +155,13 @@ def _spelled(value: Published) -> str:
     raise TypeError(f"cannot publish {value!r}")
 
 
-def _batch_of(records: Optional[Records], delete: Names) -> _Batch:
+def _batch_of(
+    records: Optional[Records], delete: Names, add: Optional[Records], append: Optional[Entries], keep: int
+) -> _Batch:
     batch, refusal = _Batch([]), ""
-    for key, fields in (records or {}).items():
+
+    def words_of(key: str, fields: Mapping[str, Published]) -> list[str]:
+        nonlocal refusal
         words = []
         for name, value in fields.items():
             if isinstance(value, Enum):  # Its `str` is its name.
@@ -152,11 +171,24 @@ def _batch_of(records: Optional[Records], delete: Names) -> _Batch:
                 batch.hex_fields.add(name)
             elif not isinstance(value, str) and words[-1] in _NO_VALUES:
                 refusal = f"field {name!r} of {key!r} is {words[-1]}, which is no value. None clears a field"
+        return words
+
+    for key, fields in (records or {}).items():
+        words = words_of(key, fields)
         batch.commands.append(spell("HSET", key, *words))
         batch.changes[key] = [""] if "" in words else words[::2]
     for key in _listed(delete):
         batch.commands.append(spell("DEL", key))
         batch.changes[key] = [""]
+    for key, fields in (add or {}).items():
+        words = words_of(key, fields)
+        batch.commands += [spell("HINCRBYFLOAT", key, *pair) for pair in zip(words[::2], words[1::2])]
+    for tape, entries in (append or {}).items():
+        if isinstance(entries, Mapping):
+            raise TypeError(f"wanted a list of entries for {tape!r}")
+        for fields in entries:
+            batch.commands.append(spell("XADD", tape, "MAXLEN", str(keep), "*", *words_of(tape, fields)))
+            batch.appends += 1
     if refusal:
         batch.refuse(refusal)
     return batch
@@ -233,16 +265,34 @@ class Publisher:
             self._halt()
             raise
 
-    def publish(self, records: Optional[Records] = None, delete: Names = ()) -> Optional[Receipt]:
+    def publish(
+        self,
+        records: Optional[Records] = None,
+        delete: Names = (),
+        *,
+        add: Optional[Records] = None,
+        append: Optional[Entries] = None,
+        keep: int = _USUAL_TAPE_LENGTH,
+    ) -> Optional[Receipt]:
         """Sets the records' fields and then delists keys, as one batch, and waits until that is saved.
 
-        None clears a field. The result is None if the batch is saved and its receipt was lost.
+        The batch then adds the numbers in `add` to fields, and appends entries to tapes, each of which
+        keeps its last `keep`. None clears a field.
+        The result is None if the batch is saved and its receipt was lost.
         """
-        return self._commit(_batch_of(records, delete))
+        return self._commit(_batch_of(records, delete, add, append, keep))
 
-    def send(self, records: Optional[Records] = None, delete: Names = ()) -> Future[Optional[Receipt]]:
+    def send(
+        self,
+        records: Optional[Records] = None,
+        delete: Names = (),
+        *,
+        add: Optional[Records] = None,
+        append: Optional[Entries] = None,
+        keep: int = _USUAL_TAPE_LENGTH,
+    ) -> Future[Optional[Receipt]]:
         """The same without waiting, unless too many batches are unanswered. A refused one stops no other."""
-        batch = _batch_of(records, delete)
+        batch = _batch_of(records, delete, add, append, keep)
         self._add(batch)
         return batch.outcome
 
@@ -493,7 +543,7 @@ class Publisher:
     def _settle(self, batch: _Batch, reply: Reply) -> bool:
         """Takes the oldest batch's reply. Gives False if an empty batch must now be sent in its place."""
         if isinstance(reply, list) and isinstance(place := reply[0], list):
-            self._answer(batch, Refused(batch.refusal) if batch.refusal else Receipt._make(place))
+            self._answer(batch, Refused(batch.refusal) if batch.refusal else batch.receipt(place, reply))
         elif not isinstance(reply, ErrorReply) or reply.code in ("TRYAGAIN", "REFUSED"):
             raise ConnectionError(reply)
         elif reply.code == ("CONFLICT" if batch.refusal else "COMMITTED"):

@@ -13,7 +13,8 @@ inline namespace record {
 
 struct CommandResult {
   std::uint32_t count = 0;  ///< Fields that gained a value, fields cleared, or keys delisted or found.
-  Row row;                  ///< For a read. Empty if the key is absent.
+  /// A read has the record, unless the key is absent. A kAdd has the sum, and a kAppend both parts of its id.
+  Row row;
   /// Whether the key is now listed, if the command changed that. A receipt does not keep it.
   std::optional<bool> listed;
 };

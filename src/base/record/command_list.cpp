@@ -44,7 +44,8 @@ class CommandList::FieldTally {
   [[nodiscard]] std::size_t weight() const { return weight_; }
   [[nodiscard]] FieldMask written_by(Command::Kind kind) const {
     if (kind == Command::Kind::kRead) return 0;
-    return kind == Command::Kind::kSet && gives_value_ ? named_ : kWholeRecord;
+    return kind != Command::Kind::kClear && kind != Command::Kind::kDelete && gives_value_ ? named_
+                                                                                           : kWholeRecord;
   }
 
  private:
@@ -75,6 +76,7 @@ void CommandList::add_heading(unsigned code, std::size_t key_at, std::size_t key
   headings_.push_back({fields.written_by(kind), quick_hash(as_text(bytes_).substr(key_at, key_size)),
                        static_cast<std::uint32_t>(key_at), static_cast<std::uint32_t>(key_size), code});
   reads_ += kind == Command::Kind::kRead ? 1 : 0;
+  appends_ += kind == Command::Kind::kAppend ? 1 : 0;
   weight_ += FieldTally::kWeightOfPart + key_size + fields.weight();
 }
 
@@ -102,6 +104,8 @@ CommandList CommandList::read(Reader& in) {
   list.bytes_.assign(bytes.begin(), bytes.end());
   for (Reader rest(bytes); !rest.done();) {
     const auto code = rest.bounded<unsigned>(2 * kMayNotList - 1);
+    if (code % kKeepsListing > static_cast<unsigned>(Command::Kind::kAppend))
+      throw FormatError("a command is of an unknown kind");
     const ByteView key = rest.raw(rest.bounded(UINT16_MAX));
     FieldTally fields;
     for (std::uint64_t left = rest.varint(); left > 0; --left) {

@@ -15,6 +15,8 @@ struct Command {
     kClear,   ///< Clears fields of a listed key.
     kDelete,  ///< Delists the key.
     kRead,    ///< Reads the record as the commands before it left it.
+    kAdd,     ///< Adds to the number in one field, as a kSet of the sum would. No value counts as zero.
+    kAppend,  ///< Adds an entry to the tape that the key names. The key's field has how many that keeps.
   };
   Kind kind = Kind::kSet;
   std::string key;
@@ -107,6 +109,7 @@ class CommandList {
   [[nodiscard]] std::size_t size() const { return headings_.size(); }
   [[nodiscard]] bool empty() const { return headings_.empty(); }
   [[nodiscard]] std::size_t reads() const { return reads_; }
+  [[nodiscard]] std::size_t appends() const { return appends_; }
   [[nodiscard]] std::size_t writes() const { return size() - reads_; }
   /// The bytes of the keys and of the text, and four for each command and each field.
   [[nodiscard]] std::size_t weight() const { return weight_; }
@@ -142,9 +145,9 @@ class CommandList {
   static CommandList read(Reader& in);
 
  private:
-  static constexpr unsigned kKeepsListing = 4;  ///< Added to a command's kind.
-  static constexpr unsigned kMayNotList = 8;    ///< Likewise.
-  static_assert(static_cast<unsigned>(Command::Kind::kRead) == kKeepsListing - 1);
+  static constexpr unsigned kKeepsListing = 8;  ///< Added to a command's kind.
+  static constexpr unsigned kMayNotList = 16;   ///< Likewise.
+  static_assert(static_cast<unsigned>(Command::Kind::kAppend) < kKeepsListing);
 
   struct Heading {
     FieldMask written;
@@ -160,6 +163,7 @@ class CommandList {
   Bytes bytes_;
   std::vector<Heading> headings_;
   std::size_t reads_ = 0;
+  std::size_t appends_ = 0;
   std::size_t weight_ = 0;
 };
 

@@ -65,6 +65,7 @@ void apply_rights(const PublisherAccount& account, const Schema& schema, Command
   if (command.kind == Command::Kind::kDelete)
     refuse(account, "delete records, since it may change only some fields");
   for (const auto& [index, value] : command.fields) {
+    if (index == kKeyField) continue;
     const std::string& name = schema.fields[index].name;
     if (std::ranges::find(account.fields, name) == account.fields.end()) {
       refuse(account, "change the field " + in_quotes(name));

@@ -38,6 +38,11 @@ std::uint32_t lead_of(std::string_view word) {
     add_word(words[1]);
     return add_by_field(words.subspan(2));
   }
+  if (const auto star = std::ranges::find(words, "*");
+      spec != nullptr && spec->verb == Verb::kXadd && (words.end() - star) % 2 == 1) {
+    for (const std::string_view word : Words(words.begin() + 1, star)) add_word(word);
+    return add_by_field(Words(star + 1, words.end()));
+  }
   for (const std::string_view word : words.subspan(1)) add_word(word);
 }
 

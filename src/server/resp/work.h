@@ -12,7 +12,7 @@ struct ReplyShape {
   Verb verb = Verb::kPing;
   std::uint32_t commands = 0;      ///< How many of the batch's commands it stands for.
   std::uint32_t times = 1;         ///< How many RESP commands in a row have this shape.
-  std::vector<FieldIndex> fields;  ///< For HGET and HMGET.
+  std::vector<FieldIndex> fields;  ///< For HGET, HMGET and HINCRBYFLOAT.
   std::string spelled;             ///< The whole reply, for a command that needs no result.
 };
 

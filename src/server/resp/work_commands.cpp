@@ -3,6 +3,7 @@
 
 #include <bitset>
 
+#include "base/record/tape.h"
 #include "base/record/text.h"
 #include "base/record/time_spelling.h"
 #include "server/publishers/access.h"
@@ -34,8 +35,56 @@ void add_cleared(Command& command, const Schema& schema, Words names) {
   }
 }
 
+void add_increment(Command& command, const Schema& schema, Verb verb, Words pair) {
+  const FieldIndex index = field_named(schema, pair[0]);
+  const Field& field = schema.fields[index];
+  if (field.type != FieldType::kInt && (field.type != FieldType::kDecimal || verb == Verb::kHincrby)) {
+    throw InputError(
+        fmt::format("field {} is of type {}: HINCRBY adds to an int, and HINCRBYFLOAT to a decimal",
+                    in_quotes(field.name), type_name(field.type)));
+  }
+  if (pair[1].empty()) throw InputError("the increment is empty");
+  command.fields.emplace_back(index, parse_value(field, pair[1]));
+}
+
+/// Takes "[MAXLEN [=|~] count] *" from the front of the words.
+std::int64_t take_tape_length(Words& words) {
+  constexpr std::uint64_t kUsualLength = 100'000;
+  std::uint64_t length = kUsualLength;
+  if (is_named(words[0], "maxlen")) {
+    words = words.subspan(words[1] == "=" || words[1] == "~" ? 2 : 1);
+    length = parse_count(words[0], "MAXLEN");
+    words = words.subspan(1);
+  }
+  if (length == 0)
+    throw InputError("MAXLEN must be 1 or more, since a tape's numbers go on from its newest entry");
+  if (words.empty() || words[0] != "*")
+    throw InputError("the feed gives the ids, so write: XADD tape [MAXLEN count] * field value ...");
+  words = words.subspan(1);
+  return static_cast<std::int64_t>(std::min<std::uint64_t>(length, INT64_MAX));
+}
+
+/// Leaves the fields and their values in `words`.
+void add_entry(Command& command, const Schema& schema, Words& words) {
+  check_tape_name(command.key);
+  if (!is_on_tape_channel(schema.channels, command.key)) {
+    throw UnknownField(fmt::format("{} needs a channel that has only tapes: kestrel add-channel trades {}",
+                                   in_quotes(command.key), kTapePrefix));
+  }
+  const std::int64_t length = take_tape_length(words);
+  if (words.empty() || words.size() % 2 != 0) refuse_arity("xadd");
+  add_values(command, schema, words);
+  command.fields.emplace_back(kKeyField, length);
+}
+
+/// Whether its key is an entry's, which followers may have passed.
+bool rewrites_tape(const Command& command, const Schema& schema) {
+  return command.kind != Command::Kind::kRead && command.kind != Command::Kind::kAppend &&
+         is_on_tape_channel(schema.channels, command.key);
+}
+
 /// It is good until the next call on this thread, which uses its memory again.
-Command& command_for(const Schema& schema, Verb verb, std::string_view key, Words arguments) {
+Command& command_for(const Schema& schema, Verb verb, std::string_view key, Words& arguments) {
   check_key(key);
   thread_local Command command;
   command.kind = Command::Kind::kRead;
@@ -52,7 +101,15 @@ Command& command_for(const Schema& schema, Verb verb, std::string_view key, Word
     add_cleared(command, schema, arguments);
   } else if (verb == Verb::kDel) {
     command.kind = Command::Kind::kDelete;
+  } else if (verb == Verb::kHincrby || verb == Verb::kHincrbyfloat) {
+    command.kind = Command::Kind::kAdd;
+    add_increment(command, schema, verb, arguments);
+  } else if (verb == Verb::kXadd) {
+    command.kind = Command::Kind::kAppend;
+    add_entry(command, schema, arguments);
   }
+  if (key.starts_with(kTapePrefix) && rewrites_tape(command, schema))
+    throw InputError(fmt::format("{} is on a channel of tapes, which only XADD changes", in_quotes(key)));
   return command;
 }
 
@@ -148,13 +205,14 @@ FieldIndex field_named(const Schema& schema, std::string_view name) {
 void add_command(Work& work, const CommandSpec& spec, Words words, const PublisherAccount& account) {
   const Words keys =
       spec.last_key < 0 ? words.subspan(1) : words.subspan(1, static_cast<std::size_t>(spec.last_key));
-  const Words arguments = words.subspan(1 + keys.size());
+  Words arguments = words.subspan(1 + keys.size());
   ReplyShape shape{.verb = spec.verb, .commands = static_cast<std::uint32_t>(keys.size())};
   if (spec.verb == Verb::kOpen) open_run(work);
   if (spec.verb == Verb::kBatch) number_batch(work, words);
   if (spec.verb == Verb::kSession) work.batch.reopens = reopening_in(words);
   if (spec.verb == Verb::kLoad) add_load_command(work, words, account);
   if (spec.role == CommandSpec::Role::kRead) choose_fields(work, shape, arguments);
+  if (spec.verb == Verb::kHincrbyfloat) shape.fields = {field_named(*work.schema, arguments[0])};
   for (const std::string_view key : keys) {
     Command& command = command_for(*work.schema, spec.verb, key, arguments);
     try {

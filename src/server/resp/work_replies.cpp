@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "base/record/tape.h"
 #include "server/resp/work.h"
 
 namespace kestrel::resp {
@@ -34,6 +35,11 @@ std::uint64_t total_count(Results results) {
   return total;
 }
 
+std::int64_t number_at(const Row& row, std::size_t index) {
+  const auto* number = std::get_if<std::int64_t>(&row[index]);
+  return number == nullptr ? 0 : *number;
+}
+
 void write_shape(const Work& work, const ReplyShape& shape, const Receipt& receipt, Results results,
                  RespWriter& out) {
   const Row absent;
@@ -56,6 +62,16 @@ void write_shape(const Work& work, const ReplyShape& shape, const Receipt& recei
       return;
     case Verb::kHgetall:
       return write_record(*work.schema, row, out);
+    case Verb::kHincrby:
+      return row.empty() ? out.null() : out.integer(number_at(row, 0));
+    case Verb::kHincrbyfloat:
+      if (row.empty()) return out.null();
+      return out.bulk(format_value(work.schema->fields[shape.fields.front()], number_at(row, 0)));
+    case Verb::kXadd:
+      if (row.size() < 2) return out.null();
+      return out.bulk(
+          TapeId{static_cast<Lineage>(number_at(row, 0)), static_cast<std::uint64_t>(number_at(row, 1))}
+              .text());
     case Verb::kOpen:
       return out.bulk(receipt.run);
     case Verb::kBatch:
@@ -71,8 +87,10 @@ void write_shape(const Work& work, const ReplyShape& shape, const Receipt& recei
 void write_replies_apart(const Work& train, const Receipt& receipt, std::string& text) {
   std::size_t at = 0;
   for (const ReplyShape& shape : train.shapes) {
-    const Work write{
-        .protocol = train.protocol, .effect = train.effect, .shapes = {{.verb = shape.verb, .commands = 1}}};
+    const Work write{.schema = train.schema,
+                     .protocol = train.protocol,
+                     .effect = train.effect,
+                     .shapes = {{.verb = shape.verb, .commands = 1, .fields = shape.fields}}};
     for (const std::size_t end = at + shape.times; at < end; ++at)
       write_reply(write, receipt.apart.empty() ? receipt : receipt.apart.at(at), text);
   }

@@ -17,8 +17,12 @@ publishers::Receipt already_committed(const RetryTable& retries, const RetryKey&
                    publishers::kCommittedCode);
 }
 
+/// What it does depends on what it finds, so it has a result of its own, and no record shows that it has run.
+bool is_relative(Command::Kind kind) { return kind == Command::Kind::kAdd || kind == Command::Kind::kAppend; }
+
 bool is_in_effect(const Command& command, const store::ChannelStores& store) {
   if (command.kind == Command::Kind::kRead) return true;
+  if (is_relative(command.kind)) return false;
   const Row row = store.row_of(command.key);
   if (row.empty()) return command.kind != Command::Kind::kSet;
   return command.kind != Command::Kind::kDelete &&
@@ -126,8 +130,9 @@ std::size_t bytes_read_by(const publishers::Receipt& receipt) {
 
 void drop_unasked_rows(publishers::Receipt& receipt, const Batch& batch) {
   for (std::size_t index = 0; index < receipt.results.size(); ++index) {
-    if (index >= batch.commands.size() || batch.commands[index].kind != Command::Kind::kRead)
-      receipt.results[index].row = Row();
+    const Command::Kind kind =
+        index < batch.commands.size() ? batch.commands[index].kind : Command::Kind::kSet;
+    if (kind != Command::Kind::kRead && !is_relative(kind)) receipt.results[index].row = Row();
   }
 }
 

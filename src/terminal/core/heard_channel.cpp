@@ -1,5 +1,7 @@
 #include "terminal/core/heard_channel.h"
 
+#include "base/record/tape.h"
+
 namespace kestrel::core {
 namespace {
 
@@ -78,6 +80,7 @@ MemoryNeed HeardChannel::memory_need() const {
     }
     pages.bytes = std::max(pages.bytes, held);
   }
+  need.is_tape = tape_channels(cache->schema()->channels).has(index());
   need.valued_bytes = cache->policy().valued_bytes();
   need.kept_bytes = cache->policy().claimed_bytes(OwnMarket::Claim::kKept);
   need.favoured_bytes = cache->policy().claimed_bytes(OwnMarket::Claim::kRead);

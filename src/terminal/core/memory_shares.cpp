@@ -12,6 +12,9 @@ constexpr BySection<double> kPageMargin{1.0625, 1};
 /// Each channel has this much in hand, for what comes before the shares are next worked out.
 constexpr double kHeadroomBytes = 32'000;
 
+/// So much of the limit lets followers keep up with tapes, however crowded the cache is.
+constexpr double kTapeAllowance = 1.0 / 32;
+
 struct Claim {
   double bytes = 0;
   double turn_seconds = 1;
@@ -56,15 +59,27 @@ std::vector<Claim> claims_for_pages(std::span<const MemoryNeed> needs, Section s
 
 }  // namespace
 
-std::vector<std::size_t> share_memory(std::span<const MemoryNeed> needs, std::size_t limit) {
+std::vector<std::size_t> share_memory(std::span<const MemoryNeed> all_needs, std::size_t limit) {
+  std::vector<MemoryNeed> needs(all_needs.begin(), all_needs.end());
+  std::vector<Claim> tapes(needs.size());
+  for (std::size_t at = 0; at < needs.size(); ++at) {
+    if (!needs[at].is_tape) continue;
+    tapes[at].bytes =
+        kPageMargin[kFirstSection] * static_cast<double>(needs[at].bytes() - needs[at].fixed_bytes);
+    needs[at] = {needs[at].fixed_bytes};
+  }
   std::vector<double> shares(needs.size());
+  const double allowance = kTapeAllowance * static_cast<double>(limit);
+  const double allowed = allowance - grant(tapes, allowance, shares);
+  for (std::size_t at = 0; at < needs.size(); ++at)
+    tapes[at].bytes = std::max(tapes[at].bytes - shares[at], 0.0);
   std::vector<Claim> fixed;
   std::vector<Claim> logs;
   for (const MemoryNeed& need : needs) {
     fixed.push_back({static_cast<double>(need.fixed_bytes) + kHeadroomBytes});
     logs.push_back({static_cast<double>(need.log_bytes)});
   }
-  double left = grant(logs, grant(fixed, static_cast<double>(limit), shares), shares);
+  double left = grant(logs, grant(fixed, static_cast<double>(limit) - allowed, shares), shares);
   left = grant(claims_for_pages(needs, kFirstSection), left, shares);
   std::vector<Claim> rest = claims_for_pages(needs, kOtherSection);
   // A valuation waits for its last record, so a part of those pages would be of no use to it.
@@ -80,7 +95,7 @@ std::vector<std::size_t> share_memory(std::span<const MemoryNeed> needs, std::si
     }
     left = grant(own, left, shares);
   }
-  grant(rest, left, shares);
+  grant(tapes, grant(rest, left, shares), shares);
 
   const double scale = static_cast<double>(limit) / std::max(std::reduce(shares.begin(), shares.end()), 1.0);
   std::vector<std::size_t> bytes(shares.size());

@@ -25,6 +25,8 @@ struct MemoryNeed {
   std::size_t valued_bytes = 0;
   std::size_t kept_bytes = 0;
   std::size_t favoured_bytes = 0;
+  /// Its channel has only tapes. Past a small allowance for all such, its reports and pages come last of all.
+  bool is_tape = false;
 
   [[nodiscard]] std::size_t bytes() const {
     return fixed_bytes + log_bytes + pages[kFirstSection].bytes + pages[kOtherSection].bytes;

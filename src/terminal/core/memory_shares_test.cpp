@@ -28,6 +28,16 @@ TEST(MemoryShares, LeaveEachChannelTheSameTimeOfMissingPages) {
   EXPECT_NEAR(slow + quick, 220, 0.01);
 }
 
+TEST(MemoryShares, GiveTapesOnlyASmallAllowanceUntilTheOthersFit) {
+  const std::array<MemoryNeed, 2> needs{{{1'000'000, {{{40'000'000, 4s}, {80'000'000, 40s}}}},
+                                         {.fixed_bytes = 1'000'000,
+                                          .pages = {{{30'000'000, 4s}, {}}},
+                                          .log_bytes = 9'000'000,
+                                          .is_tape = true}}};
+  EXPECT_NEAR(static_cast<double>(share_memory(needs, 64'000'000)[1]), 1e6 + 2e6, 1e5);
+  EXPECT_GT(share_memory(needs, 200'000'000)[1], 40'000'000);
+}
+
 TEST(MemoryShares, HoldEverythingWhenThereIsRoom) {
   EXPECT_GT(shares_of(400)[0], 177);
   EXPECT_GT(shares_of(400)[1], 91);

@@ -1,12 +1,14 @@
 // The JSON that the HTTP interface and the commands' --json share. docs/apis.md describes it.
 #pragma once
 
+#include "kestrel/tape.h"
 #include "terminal/valuation/valuer.h"
 
 namespace kestrel::forms {
 
 /// Each is one object on one line. Field values are strings, since JSON's numbers are not exact.
 std::string to_json(const Answer& answer, bool changes_only = false);
+std::string to_json(const TapeUpdate& update);
 std::string to_json(const Progress& progress);
 /// A stream leaves the review out while it is unchanged.
 std::string to_json(const valuation::Valuation& valuation, bool with_review = true);

@@ -1,0 +1,118 @@
+#include "server/store/tape_draft.h"
+
+#include <gmock/gmock.h>
+
+#include "server/store/key_walk.h"
+#include "server/store/test_support.h"
+
+namespace kestrel::store_testing {
+namespace {
+
+using testing::ElementsAre;
+
+struct Tapes : testing::Test {
+  static constexpr FieldIndex kCorrects = 4;
+  using Ids = std::vector<std::string>;
+
+  static store::ChannelStores empty_stores() {
+    Schema schema = quote_schema();
+    schema.fields.push_back({.name = "corrects"});
+    schema.groups.push_back({kCorrects});
+    schema.channels = {{"rest", "trades"}, {{"tape:", 1}}};
+    return store::ChannelStores(std::deque{store::Store(schema), store::Store(schema)});
+  }
+  static Command append(std::int64_t kept, std::string tape = "tape:A") {
+    return {Command::Kind::kAppend, std::move(tape), {{kBid, 1}, {kKeyField, kept}}};
+  }
+  static Command correction(const std::string& id) {
+    return {Command::Kind::kAppend, "tape:A", {{kCorrects, id}, {kKeyField, 3}}};
+  }
+  static Command add(std::int64_t amount) { return {Command::Kind::kAdd, "A", {{kBid, amount}}}; }
+
+  /// Gives what each command answered, or "refused" for a whole batch.
+  Ids commit(const std::vector<std::vector<Command>>& batches, Lineage lineage = 7) {
+    store::Planner planner(stores);
+    planner.set_lineage(lineage);
+    Ids answers;
+    for (const std::vector<Command>& commands : batches) {
+      try {
+        for (const CommandResult& result : planner.add({.commands = commands})) {
+          std::string& text = answers.emplace_back();
+          for (const Value& part : result.row)
+            text += (text.empty() ? "" : "-") + std::to_string(std::get<std::int64_t>(part));
+        }
+      } catch (const InputError&) {
+        answers.emplace_back("refused");
+      }
+    }
+    const std::array plans{planner.plan(kMaxReportBytes, 0), planner.plan(kMaxReportBytes, 1)};
+    for (const ChannelIndex channel : stores.channels()) stores.apply(channel, plans[channel].changes);
+    return answers;
+  }
+
+  [[nodiscard]] Ids kept(std::string_view tape = "tape:A") const {
+    Ids ids;
+    store::walk_keys(stores, range_of_prefix(entry_prefix(tape)),
+                     [&](std::string_view key, ChannelIndex /*channel*/, RecordId /*id*/) {
+                       ids.push_back(id_in_key(key).text());
+                       return true;
+                     });
+    return ids;
+  }
+
+  store::ChannelStores stores = empty_stores();
+};
+
+TEST_F(Tapes, NumberTheirEntriesApartAndKeepTheNewest) {
+  EXPECT_THAT(commit({{append(2), append(9, "tape:AB")}, {append(2), append(2)}}),
+              ElementsAre("7-1", "7-1", "7-2", "7-3"));
+  EXPECT_THAT(kept(), ElementsAre("7-2", "7-3"));
+  EXPECT_THAT(commit({{append(1)}}), ElementsAre("7-4"));
+  EXPECT_THAT(kept(), ElementsAre("7-4"));
+  EXPECT_THAT(kept("tape:AB"), ElementsAre("7-1"));
+}
+
+TEST_F(Tapes, ARefusedBatchLeavesNoHole) {
+  const Command bad{Command::Kind::kSet, "A", {{kBid, "text"}}};
+  EXPECT_THAT(commit({{append(2)}, {append(1), bad}, {append(2)}}), ElementsAre("7-1", "refused", "7-2"));
+  EXPECT_THAT(kept(), ElementsAre("7-1", "7-2"));
+}
+
+TEST_F(Tapes, NumbersGoOnAcrossLineagesAndEntriesOfEachExpire) {
+  commit({{append(3), append(3)}}, 9);
+  commit({{append(3)}}, 10);
+  EXPECT_THAT(commit({{append(3), append(3)}}, 11), ElementsAre("11-4", "11-5"));
+  EXPECT_THAT(kept(), ElementsAre("10-3", "11-4", "11-5"));
+  EXPECT_THAT(commit({{append(1), append(1)}}, 2), ElementsAre("11-6", "11-7"));
+  EXPECT_THAT(kept(), ElementsAre("11-7"));
+}
+
+TEST_F(Tapes, ALongOneShrinksInStepsAndLeavesNoPagesBehind) {
+  for (int version = 0; version < 30; ++version) commit({std::vector(100, append(2500))});
+  EXPECT_EQ(kept().front(), "7-501");
+  commit({{append(2)}});
+  EXPECT_EQ(kept().front(), "7-1526");
+  commit({{append(2)}});
+  commit({{append(2)}});
+  EXPECT_THAT(kept(), ElementsAre("7-3002", "7-3003"));
+  EXPECT_LE(live_pages(stores[1]), 2);
+}
+
+TEST_F(Tapes, ACorrectionNamesAnEarlierEntryOfItsTape) {
+  EXPECT_THAT(commit({{correction("7-1")}, {append(3), correction("7-1")}, {correction("7-3")}}),
+              ElementsAre("refused", "7-1", "7-2", "refused"));
+  EXPECT_THAT(commit({{correction("6-2")}, {correction("2")}, {correction("7-0")}, {correction("7-2")}}),
+              ElementsAre("refused", "refused", "refused", "7-3"));
+  EXPECT_THAT(commit({{append(3), correction("7-1")}}), ElementsAre("7-4", "7-5")) << "it has expired";
+}
+
+TEST_F(Tapes, SumsFollowEachOtherAndNeverOverflow) {
+  EXPECT_THAT(commit({{add(5), add(-7)}, {set_bid("A", 10), add(1)}}), ElementsAre("5", "-2", "", "11"));
+  EXPECT_THAT(commit({{add(1), add(INT64_MAX)}, {add(2)}}), ElementsAre("refused", "13"));
+  EXPECT_EQ(stores.row_of("A")[kBid], Value(13));
+  Command unlisted{.kind = Command::Kind::kAdd, .key = "B", .fields = {{kBid, 1}}, .may_list = false};
+  EXPECT_THAT(commit({{unlisted}}), ElementsAre("refused"));
+}
+
+}  // namespace
+}  // namespace kestrel::store_testing

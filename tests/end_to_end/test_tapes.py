@@ -1,0 +1,261 @@
+"""Time and sales: XADD and HINCRBY, and following a tape through every interface."""
+
+import asyncio
+import csv
+import gzip
+import json
+import threading
+import time
+from decimal import Decimal
+
+import kestrel as library
+import kestrel.aio
+import pytest
+import redis
+from selenium.webdriver.common.by import By
+
+from harness import DEADLINE_S, ROOT, kestrel as command, wait_until
+from rig.programs import run, running
+from server_rig import answered
+from terminal_daemon import Daemon, behind_a_relay, next_update, until_deadline
+from test_shared_terminal import JAVA
+
+TAPE = "tape:KOSPI"
+SCHEMA = {
+    "key": "symbol",
+    "fields": [
+        {"name": "symbol", "type": "text"},
+        {"name": "last", "type": "decimal", "scale": 2},
+        {"name": "volume", "type": "int"},
+        {"name": "isin", "type": "text"},
+        {"name": "book", "type": "text"},
+        {"name": "corrects", "type": "text"},
+    ],
+    "channels": [{"name": "trades", "prefixes": ["tape:"]}],
+    "valuation": {"price": "last", "default_multiplier": 1, "identifiers": ["isin"]},
+}
+MARKET = "symbol,last,isin\nA,10,KR1\nB,20,KR2\n"
+
+
+def publisher_of(feed):
+    return library.Publisher([f"127.0.0.1:{server.port}" for server in feed.servers])
+
+
+def number_of(entry):
+    return int(entry.split("-")[1])
+
+
+def take_until(tape, is_done):
+    """The notices and the entries, in the order given."""
+    taken = []
+    for update in until_deadline(iter(lambda: tape.next(timeout=DEADLINE_S), None)):
+        taken += [("lost", update.lost)] * bool(update.lost) + [("withdrawn", update.withdrawn)] * bool(
+            update.withdrawn
+        )
+        taken += (update.answer or {}).items()
+        if update.answer is not None and is_done(update):
+            return taken
+    pytest.fail(f"the tape fell silent after {taken[-3:]}")
+
+
+def test_every_kospi_quote_comes_once_and_in_order_through_a_fade_and_a_takeover(
+    make_feed, shared_data, tmp_path
+):
+    with gzip.open(shared_data / "kospi200-options-2011-02-16.txt.gz", "rt") as file:
+        quotes = [dict(zip(("isin", "book"), line.strip().split(" ", 3)[2:])) for line in file]
+    assert len(quotes) == 16_004
+    feed = make_feed(servers=3, schema=SCHEMA, records=MARKET, rate=8_000_000)
+    relay = behind_a_relay(feed, config := tmp_path / "terminal.toml")
+    receipts = []
+
+    def send(some):
+        for quote in some:
+            key = quote["isin"]
+            receipts.append(
+                publisher.send(
+                    {key: {"book": quote["book"]}}, add={key: {"volume": 1}}, append={TAPE: [quote]}
+                )
+            )
+
+    with library.Terminal(config) as terminal, publisher_of(feed) as publisher:
+        tape = terminal.tape(TAPE, ["isin", "book"], after="0")
+        with running(*relay):
+            send(quotes[:4000])
+            taken = take_until(tape, lambda update: number_of(update.position) > 2000)
+        send(quotes[4000:8000])
+        publisher.flush()
+        wait_until(lambda: terminal.status().progress.state == "stale")
+        with running(*relay):
+            (sender := threading.Thread(target=send, args=[quotes[8000:]])).start()
+            old = feed.broadcaster()
+            wait_until(lambda: len(receipts) > 9000)
+            old.kill()
+            taken += take_until(tape, lambda update: number_of(update.position) == len(quotes))
+            sender.join()
+            volumes = terminal.read({quote["isin"] for quote in quotes}, ["volume"])
+    assert taken == [(receipt.result().ids[0], quote) for receipt, quote in zip(receipts, quotes)]
+    assert sum(record["volume"] for record in volumes.values()) == len(quotes)
+
+
+def test_entries_that_expire_in_a_fade_give_one_exact_notice(make_feed, tmp_path):
+    feed = make_feed(schema=SCHEMA, records=MARKET)
+    relay = behind_a_relay(feed, config := tmp_path / "terminal.toml")
+
+    def append(count):
+        return publisher.publish(append={TAPE: [{"volume": 1}] * count}, keep=50).ids
+
+    with library.Terminal(config) as terminal, publisher_of(feed) as publisher:
+        tape = terminal.tape(TAPE, [])
+        with running(*relay):
+            assert take_until(tape, lambda update: True) == []
+            first = append(30)
+            assert [entry for entry, _ in take_until(tape, lambda update: update.answer)] == list(first)
+        wait_until(lambda: terminal.status().progress.state == "stale")
+        later = append(300)
+        with running(*relay):
+            taken = take_until(tape, lambda update: update.position == later[-1])
+    assert taken == [("lost", 250), *((entry, {}) for entry in later[-50:])]
+
+
+def test_a_restore_withdraws_entries_and_gives_no_id_twice(make_feed, tmp_path):
+    feed = make_feed(schema=SCHEMA, records=MARKET)
+
+    def append(count):
+        return [answered(lambda: feed.servers[0].redis().xadd(TAPE, {"volume": 1})) for _ in range(count)]
+
+    with library.Terminal(feed.terminal_config) as terminal:
+        tape = terminal.tape(TAPE, [], after="0")
+        saved = append(2)
+        command("backup", backup := tmp_path / "backup", "--config", feed.servers[0].config)
+        gone = append(3)
+        assert [
+            entry for entry, _ in take_until(tape, lambda update: update.position == gone[-1])
+        ] == saved + gone
+        feed.restore(backup)
+        (new,) = append(1)
+        assert number_of(new) == 3 and new != gone[0]
+        assert take_until(tape, lambda update: update.answer) == [("withdrawn", 3), (new, {})]
+
+
+@pytest.fixture(scope="module")
+def traded(make_module_feed):
+    """A feed whose tape keeps 4 of 6 entries, the last of which corrects the fourth. And their ids."""
+    feed = make_module_feed(schema=SCHEMA, records=MARKET)
+    client = feed.servers[0].redis()
+    ids = [answered(lambda: client.xadd(TAPE, {"last": n, "isin": "KR1"}, maxlen=4)) for n in range(1, 6)]
+    return feed, [*ids, client.xadd(TAPE, {"last": 4.5, "corrects": ids[3]}, maxlen=4, approximate=False)]
+
+
+def test_a_stock_client_appends_and_adds_once_within_a_run(traded):
+    client = traded[0].servers[0].redis()
+    name = client.execute_command("KESTREL.OPEN")
+
+    def trade(fields):
+        batch = client.pipeline()
+        batch.execute_command("KESTREL.BATCH", name, 1)
+        batch.hset("B", "last", 21).hincrby("B", "volume", 300).xadd("tape:B", fields)
+        return batch.execute()
+
+    first = trade({"last": 21, "volume": 300})
+    assert first[2] == 300 and number_of(first[3]) == 1
+    assert trade({"volume": 300, "last": 21}) == first
+    plain = client.pipeline(transaction=False)
+    plain.hincrby("B", "volume", -1).hincrby("B", "volume", 2**63 - 1).hincrbyfloat("B", "last", "0.25")
+    plain.xadd("tape:B", {"last": 1}).xadd("tape:B", {"corrects": "1-9"}).xadd("tape:B", {"last": 2})
+    less, overflow, last, second, unknown, third = plain.execute(raise_on_error=False)
+    assert (less, last, number_of(second), number_of(third)) == (299, 21.25, 2, 3)
+    assert "overflow" in str(overflow) and "no entry 1-9" in str(unknown)
+    entry = next(client.scan_iter("tape:B#*"))
+    for words, reason in {
+        ("XADD", "B", "*", "last", 1): "no tape's name",
+        ("XADD", TAPE, "5-1", "last", 1): "the feed gives the ids",
+        ("XADD", TAPE, "MAXLEN", 0, "*", "last", 1): "1 or more",
+        ("XADD", TAPE, "MAXLEN", "~", 5): "the feed gives the ids",
+        ("XADD", TAPE, "*", "last", 1, "volume"): "wrong number",
+        ("HINCRBY", "B", "last", 1): "HINCRBYFLOAT",
+        ("HINCRBY", "B", "volume", ""): "empty",
+        ("HSET", entry, "last", 1): "only XADD",
+        ("DEL", entry): "only XADD",
+    }.items():
+        with pytest.raises(redis.ResponseError, match=reason):
+            client.execute_command(*words)
+
+
+def test_the_libraries_the_command_and_http_follow_a_tape(traded, tmp_path):
+    feed, ids = traded
+    prices = dict(zip(ids[2:], ["3.00", "4.00", "5.00", "4.50"]))
+    with Daemon(feed, state := tmp_path / "daemon") as daemon:
+        options = ["tape", TAPE, "--config", feed.terminal_config, "--state", state]
+        assert command(*options, "--last", 1).stdout == f"{ids[5]}  last=4.50  corrects={ids[3]}\n"
+        late = command(*options, "--after", ids[0], "--csv", "--fields", "last", check=False)
+        assert late.returncode == 4 and "LOST 1 entries" in late.stderr
+        assert list(csv.reader(late.stdout.splitlines())) == [["id", "last"], *map(list, prices.items())]
+        assert json.loads(command(*options, "--json").stdout.splitlines()[-1])["position"] == ids[5]
+
+        with daemon.following(f"/v1/tape?tape={TAPE}&after=0&field=last", None) as lines:
+            update = next_update(lines, lambda update: update["state"] == "live")
+        assert (update["lost"], update["position"]) == (2, ids[5])
+        assert {record["key"]: record["values"]["last"] for record in update["records"]} == prices
+        assert daemon.call(f"/v1/tape?tape={TAPE}&after=x")[0] == 400
+
+        (config := tmp_path / "terminal.toml").write_text(
+            f'state_folder = "{state}"\n' + feed.terminal_config.read_text()
+        )
+        printed = run(*JAVA, ROOT / "tests/end_to_end/FollowTape.java", config, TAPE, ids[0])
+        assert printed.stdout.splitlines() == ["lost 1 withdrawn 0", *map(" ".join, prices.items()), ids[5]]
+
+        async def last_two():
+            async with library.aio.Terminal(config, sharing="attached") as terminal:
+                async for update in await terminal.tape(TAPE, ["last"], last=2):
+                    if update.answer:
+                        return dict(update.answer)
+
+        assert asyncio.run(last_two()) == {entry: {"last": Decimal(prices[entry])} for entry in ids[4:]}
+
+
+def test_a_trade_is_no_instrument_whether_or_not_its_channel_is_heard(traded, tmp_path):
+    feed, _ = traded
+    (deaf := tmp_path / "terminal.toml").write_text(
+        'channels = ["rest"]\n' + feed.terminal_config.read_text()
+    )
+    for config in (feed.terminal_config, deaf):
+        with library.Terminal(config, state_folder=tmp_path / config.parent.name) as terminal:
+            found = terminal.scan(where={"isin": "KR1"})
+            assert list(found) == ["A"] and not found.left_out
+            assert not terminal.portfolio("symbol,quantity\nKR1,2\n").value().partial
+            if config is not deaf:
+                assert len(terminal.scan(TAPE, where={"isin": "KR1"})) == 3
+                continue
+            with pytest.raises(library.Refused, match="not_heard"):
+                take_until(terminal.tape(TAPE), lambda update: True)
+
+
+def test_the_page_shows_trades_a_correction_and_a_loss(browser, make_feed, tmp_path):
+    feed = make_feed(schema=SCHEMA, records=MARKET)
+    relay = behind_a_relay(feed, config := tmp_path / "terminal.toml")
+
+    def shown(selector):
+        script = "return [...document.querySelectorAll(arguments[0])].map((node) => node.innerText)"
+        return browser.execute_script(script, selector)
+
+    def append(*entries):
+        return publisher.publish(append={TAPE: entries}, keep=5).ids
+
+    with Daemon(feed, tmp_path / "state", config) as daemon, publisher_of(feed) as publisher:
+        with running(*relay):
+            (first,) = append({"last": 7})
+            browser.get(daemon.url)
+            browser.find_element(By.ID, "search").send_keys("tape:")
+            wait_until(lambda: shown("#found-rows .link") == [TAPE])
+            browser.find_element(By.CSS_SELECTOR, "#found-rows .link").click()
+            wait_until(lambda: shown("#found-rows td") == [first, "7.00"])
+            (second,) = append({"last": 8, "corrects": first})
+            wait_until(lambda: shown("#found-rows td") == [second, "8.00", first, first, "7.00", ""])
+            assert shown(".corrected td")[0] == first
+            time.sleep(1.5)
+            assert "STALE" not in shown("#found-remarks")[0], "a quiet tape is live"
+        wait_until(lambda: "STALE" in shown("#found-remarks")[0])
+        later = append(*[{"last": 9}] * 12)
+        with running(*relay):
+            wait_until(lambda: shown("#found-rows td:first-child") == [*later[:-6:-1], second, first])
+            assert "7 entries expired unseen" in shown("#found-remarks")[0]
