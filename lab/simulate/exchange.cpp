@@ -289,6 +289,8 @@ void Exchange::check_stores() {
   for (std::size_t index = 0; index < cluster_.servers.size(); ++index) {
     const auto& server = cluster_.servers[index];
     require(server && server->parts().node_status.get().ready(), "P6: {} is not ready", server_name(index));
+    // Nobody may read a store that is ahead of the log.
+    if (server->parts().transmitter.gate().is_shut()) continue;
     const store::ChannelStores& store = server->parts().state_machine.store();
     const std::vector<std::string> keys = chronicle().keys_with(
         "", [](const std::string&) { return true; }, SIZE_MAX, store.version());

@@ -18,6 +18,7 @@ struct FeedSizes {
   Duration monitor_delay{};
   bool may_probe = true;
   std::size_t channels = 1;  ///< Each has as many records.
+  engine::Overlap overlap = engine::Overlap::kNever;
 };
 
 /// Records that cannot be compressed, and an audited terminal.
@@ -68,7 +69,7 @@ class NoisyFeed {
        .channels = channels()},
       rows(),
       [this](const Chronicle&) { return next_batch(); },
-      {.monitor_delay = sizes.monitor_delay, .may_probe = sizes.may_probe}};
+      {.monitor_delay = sizes.monitor_delay, .may_probe = sizes.may_probe, .overlap = sizes.overlap}};
   SimulatedTerminal desk{dice.fork(), exchange.truth(), desk_settings(sizes.cache_bytes, {}), {}, {}};
 
  private:

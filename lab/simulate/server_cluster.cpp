@@ -17,6 +17,7 @@ ServerCluster::ServerCluster(Dice dice, const ClusterSettings& settings, const b
       dice_(dice),
       settings_(settings),
       first_version_(first.store.version()) {
+  overlap = settings.overlap;
   settings::ServerConfig config{.feed = kFeed,
                                 .root_key = wire::public_key_of(kRootSeed),
                                 .checkpoint_interval = settings.checkpoint_interval,

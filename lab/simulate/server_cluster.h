@@ -11,6 +11,7 @@ struct ClusterSettings {
   Duration monitor_delay{};  ///< The servers are not told of it.
   double monitor_loss = 0;   ///< At each, in clear weather.
   bool may_probe = true;
+  engine::Overlap overlap = engine::Overlap::kNever;
 };
 
 /// Its steps throw Violation if two servers send at once, or the log is trimmed past a majority's

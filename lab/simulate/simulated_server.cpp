@@ -43,7 +43,14 @@ engine::Host SimulatedServer::host() {
               },
           .clock = [this] { return clock(); },
           .slow_jobs = [this](std::function<void()> job) { slow_jobs_.push_back(std::move(job)); },
-          .heavy_plans = [this](std::function<void()> job) { heavy_plans_.push_back(std::move(job)); }};
+          .heavy_plans = [this](std::function<void()> job) { heavy_plans_.push_back(std::move(job)); },
+          .early_plans = [this](std::function<void()> job) { early_plans_.push_back(std::move(job)); },
+          .overlap = room_.overlap};
+}
+
+void SimulatedServer::reload() {
+  reload_due_ = parts_.transmitter.gate().is_shut();
+  if (!reload_due_) parts_.transmitter.reload({disk().key, disk().config.air.settings});
 }
 
 engine::Gauges SimulatedServer::gauges() const {
@@ -85,9 +92,14 @@ void SimulatedServer::run_jobs() {
     (*job)();
     slow_jobs_.erase(job);
   }
-  if (heavy_plans_.empty() || !dice_.chance(0.1)) return;
-  heavy_plans_.front()();
-  heavy_plans_.pop_front();
+  run_plan(heavy_plans_, 0.1);
+  run_plan(early_plans_, 0.6);
+}
+
+void SimulatedServer::run_plan(Jobs& plans, double chance) {
+  if (plans.empty() || !dice_.chance(chance)) return;
+  plans.front()();
+  plans.pop_front();
   step_due_ = true;
 }
 
@@ -96,6 +108,7 @@ void SimulatedServer::run_core(const uplink::Transmitter::Send& send) {
   for (int steps = 0; steps < kMostStepsInTurn && now_ >= applying_until_ && troubles().runs(now_); ++steps) {
     const Version before = state.loaded() ? state.version() : 0;
     if (!take_step()) return;
+    if (reload_due_) reload();
     if (state.loaded() && state.version() == before + 1) applying_until_ = now_ + troubles().work;
     transmit(send);
   }

@@ -23,6 +23,7 @@ struct ServerRoom {
   ServerRoom(Dice dice, std::size_t count, std::function<void(ByteView)> on_commit)
       : machines(count), log(dice, machines, std::move(on_commit)) {}
 
+  engine::Overlap overlap = engine::Overlap::kNever;
   Machines machines;
   SimulatedLog log;
   std::vector<ServerDisk> disks;
@@ -46,7 +47,7 @@ class SimulatedServer {
   /// The turns of the monitor, and of the threads that it wakes.
   void listen(Time now);
   /// Takes up the key and the air's settings from its disk, as after SIGHUP.
-  void reload() { parts_.transmitter.reload({disk().key, disk().config.air.settings}); }
+  void reload();
 
   engine::SharedParts& parts() { return parts_; }
   [[nodiscard]] Instant clock(Time now) const { return booted_ + now; }
@@ -63,6 +64,7 @@ class SimulatedServer {
   bool wakes(os::Wakeup& wakeup, Time due) const { return wakeup.take() || now_ >= due; }
 
   void run_jobs();
+  void run_plan(Jobs& plans, double chance);
   void run_core(const uplink::Transmitter::Send& send);
   void transmit(const uplink::Transmitter::Send& send);
   /// Says whether the core may go on at once.
@@ -86,6 +88,7 @@ class SimulatedServer {
   Instant booted_;
   Jobs slow_jobs_;
   Jobs heavy_plans_;
+  Jobs early_plans_;
   engine::SharedParts parts_;
   engine::ServerCore core_;
 
@@ -93,6 +96,7 @@ class SimulatedServer {
   std::optional<sequencer::LogInbox::Event> news_;
   std::shared_ptr<const SimulatedLog::Call> call_;
   bool step_due_ = false;
+  bool reload_due_ = false;  ///< Its thread waits for the outcome of a commit.
   Time applying_until_{};
   Duration commit_time_{};
   std::optional<engine::HeldCheckpoint> held_;

@@ -57,7 +57,8 @@ ClusterSettings draw_cluster(Dice dice) {
   return {.servers = dice.pick<std::size_t>({3, 3, 3, 3, 5}),
           .checkpoint_interval = dice.pick<Duration>({3s, 12s, 12s}),
           .monitor_delay = distant ? 270ms : 0ms,
-          .monitor_loss = distant ? 0.01 : 0};
+          .monitor_loss = distant ? 0.01 : 0,
+          .overlap = dice.chance(0.25) ? engine::Overlap::kAlways : engine::Overlap::kNever};
 }
 
 class Run {

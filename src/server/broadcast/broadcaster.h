@@ -138,6 +138,9 @@ class Broadcaster {
   /// Says when the last poll's datagrams had left, so that a sender which was held up does not then burst.
   void left_at(Instant time);
 
+  /// Picks as many pages as it may, for when the store is seldom free. Call it where a poll could have that.
+  void stock_up(Instant now);
+
   // A Multiplex calls these in place of poll(), for a channel that shares its link.
   /// Does all of a poll but giving packets, and says whether it may give any.
   bool attend(Instant now);

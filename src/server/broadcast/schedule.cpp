@@ -149,10 +149,12 @@ void Schedule::give_out(Use use, FrameWork work) {
   coding_.push_back({use, work.expected_bytes, prepared_, {executor_, std::move(work.code)}});
 }
 
-void Schedule::work_ahead(Instant now, std::size_t target_bytes) {
+void Schedule::work_ahead(Instant now, std::size_t target_bytes, std::size_t enough_frames) {
+  if (models_.count() == 0) return;
+  prepared_ = now;
   double ahead = 0;
   for (const Queued& queued : coding_) ahead += queued.expected_bytes;
-  while (frames_.empty() && ahead < free_air_ * seconds(kCodingLead) * job_scale_) {
+  while (frames_.size() < enough_frames && ahead < free_air_ * seconds(kCodingLead) * job_scale_) {
     auto* const next = std::ranges::min_element(uses_.begin(), &uses_[kPages], {}, &Account::due);
     const std::size_t given = coding_.size();
     if (next->due <= now) {
@@ -168,9 +170,17 @@ void Schedule::work_ahead(Instant now, std::size_t target_bytes) {
 }
 
 void Schedule::prepare_frames(Instant now, std::size_t target_bytes) {
-  if (models_.count() == 0) return;
-  prepared_ = now;
-  work_ahead(now, target_bytes);
+  work_ahead(now, target_bytes, 1);
+  collect_frames(now);
+}
+
+void Schedule::stock_up(Instant now, std::size_t target_bytes) {
+  // Old values, windows and models need no coding, so nothing else bounds those that wait.
+  constexpr std::size_t kMostStockedFrames = 256;
+  work_ahead(now, target_bytes, kMostStockedFrames);
+}
+
+void Schedule::collect_frames(Instant now) {
   if (!coding_.empty()) coding_lag_ = now - coding_.front().picked;
   for (; frames_.empty() && !coding_.empty() && coding_.front().frames.done(); coding_.pop_front()) {
     Queued& queued = coding_.front();

@@ -41,6 +41,10 @@ class Schedule {
 
   /// Call when it has no frame. It readies the next ones, of up to about `target_bytes`, if they are coded.
   void prepare_frames(Instant now, std::size_t target_bytes);
+  /// The same, from the coding that has been given out already. Nothing is taken from the store for the air.
+  void collect_frames(Instant now);
+  /// Gives out all the coding that is due, even if it has frames, since the store is seldom free.
+  void stock_up(Instant now, std::size_t target_bytes);
   /// These two need no store, so that pages go on airing while a version is applied.
   [[nodiscard]] bool has_frame() const { return !frames_.empty(); }
   bool take_frame(Bytes& frame);
@@ -86,8 +90,8 @@ class Schedule {
 
   /// What was picked before this had been given by `time`.
   [[nodiscard]] Instant picked_by(Instant time) const;
-  /// Gives out coding until enough is under way to keep the link busy.
-  void work_ahead(Instant now, std::size_t target_bytes);
+  /// Gives out coding until enough is under way to keep the link busy, or until it has `enough_frames`.
+  void work_ahead(Instant now, std::size_t target_bytes, std::size_t enough_frames);
   /// Each of these starts what is next, and returns the time until its next turn.
   Duration serve(Use use, Instant now, std::size_t target_bytes);
   Duration write_models();

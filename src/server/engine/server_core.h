@@ -73,7 +73,8 @@ class ServerCore {
   void handle(const sequencer::LogInbox::Delivered& delivered, Instant now);
   void handle(const etcd_log::LogHead& head, Instant now);
   void handle(sequencer::LogInbox::Trimmed trimmed, Instant now);
-  void apply(Passing passing, Instant alive_at);
+  /// It then moves to `applied_`.
+  void apply(Passing& passing, Instant alive_at);
   void finish_applying(const Gauges& gauges);
 
   void claim(const failover::Claim& order, std::span<const peers::Heartbeat> heartbeats, Instant now);
@@ -100,6 +101,7 @@ class ServerCore {
   std::optional<failover::FailoverCore> failover_;  ///< It exists while the log is followed.
   std::optional<LeaderSession> session_;
   Instant composing_since_;
+  Duration last_append_{};
   std::optional<Passing> appending_;
   std::optional<Passing> applied_;  ///< Until the step after it, which knows how long that took.
 };

@@ -16,6 +16,13 @@
 
 namespace kestrel::engine {
 
+/// When a broadcaster plans the next version while the last commits. See journal/planning-ahead.md.
+enum class Overlap : std::uint8_t {
+  kNever,  ///< For a slow link, which fills first, and whose pages are picked too late to outlast a commit.
+  kWhenBehind,
+  kAlways,  ///< For the simulation, in which planning takes no time. It only delays a feed that keeps up.
+};
+
 /// What a process, or a simulation of one, lends to its server.
 struct Host {
   uplink::AirSetup air;
@@ -26,6 +33,8 @@ struct Host {
   ForEach for_each;      ///< Shares the work of a large version.
   Executor slow_jobs;    ///< Codes pages and trains models.
   Executor heavy_plans;  ///< Works beside the core. Call ServerCore::step after each job.
+  Executor early_plans;  ///< The same, but the next version waits for it, so it must not queue behind those.
+  Overlap overlap = Overlap::kNever;
 };
 
 /// Its functions are safe to call from any thread.
@@ -58,6 +67,9 @@ struct SharedParts {
   const settings::ServerConfig& config;
   ForEach for_each;
   Executor heavy_plans;
+  Executor early_plans;
+  Overlap overlap;
+  std::function<Instant()> clock;  ///< For work that begins later than the core's step.
   failover::SharedNodeStatus node_status;
   std::atomic<bool> leaving = false;  ///< Set it to hand over if another server is ready, and lead no more.
   std::atomic<bool> checkpoint_wanted = false;  ///< Set it to have one written at the next entry.

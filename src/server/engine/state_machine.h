@@ -9,7 +9,8 @@
 
 namespace kestrel::engine {
 
-/// One thread changes it and may use all of it. Other threads may call read(), schema() and seats() alone.
+/// One thread changes it and may use all of it. Other threads may call read(), schema(), seats() and
+/// write_ahead() alone.
 class StateMachine {
  public:
   /// `on_seats` is told of each revision of the seats, as the transmitter is.
@@ -27,6 +28,16 @@ class StateMachine {
   void continue_as(const Descent& descent);
   /// The Broadcaster falls silent kTakeoverTimeout after `alive_at`, unless another entry follows.
   void apply(const sequencer::Entry& entry, Instant alive_at, std::vector<FlatChanges> decoded = {});
+  /// For this server's own entry, as it goes to the log. Until apply() has been given that, or take_back()
+  /// is called, the entry must stay where it is and nothing else here may be used.
+  void expect(const sequencer::Entry& entry, std::vector<FlatChanges> decoded);
+  /// Writes that entry before it has committed, unless it has been written. Its store(), loads() and
+  /// retries() may then be read for planning, and apply() leaves them alone. Every other reader waits for the
+  /// outcome.
+  void write_ahead() noexcept;
+  /// For an entry that may not have committed. Nobody may be planning on it, or about to.
+  void take_back();
+  [[nodiscard]] bool expects_entry() const { return expected_ != nullptr; }
   [[nodiscard]] std::vector<FlatChanges> take_spent_changes() { return state_->take_spent_changes(); }
   [[nodiscard]] checkpoint::Snapshot snapshot() { return state_->snapshot(); }
 
@@ -75,6 +86,10 @@ class StateMachine {
   mutable std::shared_mutex store_mutex_;
   std::unique_ptr<sequencer::CommittedState> state_;
   Version base_ = 0;
+
+  const sequencer::Entry* expected_ = nullptr;
+  std::mutex ahead_mutex_;
+  std::optional<std::vector<FlatChanges>> unwritten_;  ///< Of that entry. Under that mutex.
 
   mutable std::mutex schema_mutex_;
   std::shared_ptr<const Schema> schema_;

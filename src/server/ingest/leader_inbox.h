@@ -20,31 +20,21 @@ class LeaderInbox {
   struct Gathered {
     std::size_t weight = 0;
     Instant latest;
-
-    void add(const Gathered& more) {
-      weight += more.weight;
-      latest = std::max(latest, more.latest);
-    }
   };
+  /// What an operator has asked for.
   struct Work {
-    std::vector<sequencer::ForwardRequest> requests;  ///< Bounded by each origin's InflightBatches.
-    std::optional<std::string> successor;             ///< Empty text leaves the choice to the broadcaster.
+    std::optional<std::string> successor;  ///< Empty text leaves the choice to the broadcaster.
     std::optional<Schema> schema;
     std::vector<publishers::PublisherTable> publishers;  ///< Each is to follow the revision before its own.
-    Gathered gathered;
     Bytes seat_change;  ///< The last that was offered. The authors of any others try again.
-
-    [[nodiscard]] bool has_requests(bool even_without_batches) const {
-      return std::ranges::any_of(requests, [&](const sequencer::ForwardRequest& request) {
-        return even_without_batches || !request.submissions.empty();
-      });
-    }
   };
 
   void open(Epoch epoch) {
     const std::scoped_lock lock(mutex_);
     epoch_ = epoch;
     work_ = {};
+    requests_.clear();
+    gathered_ = {};
     elapsed_.clear();
   }
   void close() { open(0); }
@@ -53,9 +43,10 @@ class LeaderInbox {
     request.arrived = now;
     const std::scoped_lock lock(mutex_);
     if (epoch_ == 0 || request.epoch != epoch_) return false;
-    for (const sequencer::Submission& each : request.submissions) work_.gathered.add({each.weight, now});
-    work_.requests.push_back(std::move(request));
-    if (on_offer_) on_offer_(work_.gathered.weight);
+    for (const sequencer::Submission& each : request.submissions)
+      gathered_ = {gathered_.weight + each.weight, std::max(gathered_.latest, now)};
+    requests_.push_back(std::move(request));
+    if (on_offer_) on_offer_(gathered_.weight);
     return true;
   }
 
@@ -67,12 +58,20 @@ class LeaderInbox {
 
   [[nodiscard]] bool has_requests(bool even_without_batches) {
     const std::scoped_lock lock(mutex_);
-    return work_.has_requests(even_without_batches);
+    return std::ranges::any_of(requests_, [&](const sequencer::ForwardRequest& request) {
+      return even_without_batches || !request.submissions.empty();
+    });
+  }
+
+  std::vector<sequencer::ForwardRequest> take_requests() {
+    const std::scoped_lock lock(mutex_);
+    gathered_ = {};
+    return std::exchange(requests_, {});
   }
 
   [[nodiscard]] Gathered gathered() {
     const std::scoped_lock lock(mutex_);
-    return work_.gathered;
+    return gathered_;
   }
 
   /// Call for each of the epoch's versions, with the time that it stands for.
@@ -114,8 +113,6 @@ class LeaderInbox {
   /// Adds what has been left since the last call to `work`.
   void move_into(Work& work) {
     const std::scoped_lock lock(mutex_);
-    for (sequencer::ForwardRequest& request : work_.requests) work.requests.push_back(std::move(request));
-    work.gathered.add(work_.gathered);
     if (work_.successor) work.successor = work_.successor;
     if (work_.schema) work.schema = work_.schema;
     if (!work_.seat_change.empty()) work.seat_change = std::move(work_.seat_change);
@@ -127,6 +124,8 @@ class LeaderInbox {
   std::mutex mutex_;
   Epoch epoch_ = 0;
   Work work_;
+  std::vector<sequencer::ForwardRequest> requests_;  ///< Bounded by each origin's InflightBatches.
+  Gathered gathered_;
   std::function<void(std::size_t gathered_weight)> on_offer_;
   std::map<Version, Duration> elapsed_;
 };

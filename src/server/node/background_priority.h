@@ -20,4 +20,10 @@ inline void give_way_to_updates() {
   [[maybe_unused]] thread_local const int result = set_thread_niceness(kAddedNiceness);
 }
 
+/// For a thread that every version waits for. Further calls change nothing.
+inline void put_before_other_work() {
+  constexpr int kAddedNiceness = -5;
+  [[maybe_unused]] thread_local const int result = set_thread_niceness(kAddedNiceness);
+}
+
 }  // namespace kestrel::node

@@ -7,6 +7,8 @@
 namespace kestrel::sequencer {
 namespace {
 
+std::size_t updates_in(const Entry& entry) { return entry.change_bytes() / store::kUsualBytesInUpdate; }
+
 /// A spare copy, or a record that only moves to another page, is among the removals too, and is still listed.
 void forget_delisted(const FlatChanges& changes, const store::ChannelStores& store,
                      loads::KeyLedger& ledger) {
@@ -58,54 +60,95 @@ CommittedState::CommittedState(checkpoint::Checkpoint checkpoint, ForEach for_ea
 }
 
 void CommittedState::apply(const Entry& entry, const AroundWrite& around, std::vector<FlatChanges> decoded) {
-  store::ChannelStores& store = checkpoint_.store;
-  if (entry.commit.version != store.version() + 1) throw FormatError("a log entry is out of order");
-  const Schema& schema = entry.schema ? *entry.schema : store.schema();
+  stage(entry, std::move(decoded));
+  if (around) {
+    around(changes_, [&] { write(entry); });
+  } else {
+    write(entry);
+  }
+  server_state_.take_receipts(entry);
+  conclude(entry);
+}
+
+void CommittedState::write_ahead(const Entry& entry, std::vector<FlatChanges> decoded) {
+  KESTREL_ASSERT(!entry.schema);
+  stage(entry, std::move(decoded));
+  before_ = Before{.loads = checkpoint_.loads, .retries = server_state_.retries};
+  for (const ChannelIndex channel : store().channels())
+    before_->stores.emplace_back(store()[channel], changes_[channel]);
+  write(entry);
+  server_state_.take_receipts(entry);
+}
+
+void CommittedState::confirm(const Entry& entry,
+                             const std::function<void(std::span<const FlatChanges>)>& tell) {
+  KESTREL_ASSERT(before_);
+  tell(changes_);
+  before_.reset();
+  conclude(entry);
+}
+
+void CommittedState::take_back() {
+  Before before = std::exchange(before_, std::nullopt).value();
+  for (const ChannelIndex channel : store().channels()) {
+    before.stores[channel].take_back(checkpoint_.store, channel, changes_[channel], for_each_,
+                                     snapshot_[channel].lock().get());
+  }
+  checkpoint_.loads = std::move(before.loads);
+  server_state_.retries = std::move(before.retries);
+  changes_.clear();
+}
+
+void CommittedState::stage(const Entry& entry, std::vector<FlatChanges> decoded) {
+  KESTREL_ASSERT(!before_);
+  if (entry.commit.version != store().version() + 1) throw FormatError("a log entry is out of order");
+  const Schema& schema = entry.schema ? *entry.schema : store().schema();
   if (entry.channels.size() != schema.channels.count())
     throw FormatError("a log entry has other channels than its schema");
-  const std::size_t updates = entry.change_bytes() / store::kUsualBytesInUpdate;
   if (decoded.size() == entry.channels.size()) {
     changes_ = std::move(decoded);
-  } else {
-    changes_.resize(entry.channels.size());
-    store::share_channels(for_each_, updates, schema.channels.all(), [&](ChannelIndex channel) {
-      report_codec::decode_report(schema, entry.channels[channel].changes, changes_[channel], for_each_);
-    });
+    return;
   }
-  const auto write = [&] {
-    if (entry.schema) {
-      part_from_snapshot();
-      store.extend_schema(*entry.schema);
-    }
-    store::share_channels(for_each_, updates, store.channels(), [&](ChannelIndex channel) {
-      store.apply(channel, changes_[channel], for_each_, snapshot_[channel].lock().get());
-    });
-    checkpoint_.loads.apply(entry.loads);
-    follow_publishers(checkpoint_.loads.streams, entry, server_state_.silence);
-    if (!entry.loads.ledger.sources.empty()) identify_owners(checkpoint_.loads.sources, server_state_);
-    checkpoint_.loads.set_time(entry.commit.reading());
-    for (const FlatChanges& each : changes_) forget_delisted(each, store, checkpoint_.loads.ledger);
-  };
-  if (around) {
-    around(changes_, write);
-  } else {
-    write();
+  changes_.resize(entry.channels.size());
+  store::share_channels(for_each_, updates_in(entry), schema.channels.all(), [&](ChannelIndex channel) {
+    report_codec::decode_report(schema, entry.channels[channel].changes, changes_[channel], for_each_);
+  });
+}
+
+void CommittedState::write(const Entry& entry) {
+  store::ChannelStores& store = checkpoint_.store;
+  if (entry.schema) {
+    part_from_snapshot();
+    store.extend_schema(*entry.schema);
   }
-  KESTREL_ASSERT(store.version() == entry.commit.version);
+  store::share_channels(for_each_, updates_in(entry), store.channels(), [&](ChannelIndex channel) {
+    store.apply(channel, changes_[channel], for_each_, snapshot_[channel].lock().get());
+  });
+  checkpoint_.loads.apply(entry.loads);
+  follow_publishers(checkpoint_.loads.streams, entry, server_state_.silence);
+  if (!entry.loads.ledger.sources.empty()) identify_owners(checkpoint_.loads.sources, server_state_);
+  checkpoint_.loads.set_time(entry.commit.reading());
+  for (const FlatChanges& each : changes_) forget_delisted(each, store, checkpoint_.loads.ledger);
+}
+
+void CommittedState::conclude(const Entry& entry) {
+  KESTREL_ASSERT(store().version() == entry.commit.version);
   // The next version is decoded into the memory of the cells.
   for (FlatChanges& each : changes_)
     std::tie(each.keys, each.removed) = std::pair<Changes, std::vector<Row>>();
   checkpoint_.time = entry.commit.time;
-  server_state_.apply(entry);
+  server_state_.apply_but_receipts(entry);
 }
 
 checkpoint::Checkpoint CommittedState::copy() const {
+  KESTREL_ASSERT(!before_);
   checkpoint::Checkpoint copy = checkpoint_;
   copy.server_state = encode_server_state(server_state_);
   return copy;
 }
 
 checkpoint::Snapshot CommittedState::snapshot() {
+  KESTREL_ASSERT(!before_);
   part_from_snapshot();
   checkpoint::Snapshot snapshot(checkpoint_);
   snapshot.encode_server_state = [state = server_state_] { return encode_server_state(state); };

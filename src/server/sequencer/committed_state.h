@@ -3,6 +3,7 @@
 
 #include "server/checkpoint/checkpoint.h"
 #include "server/sequencer/server_state.h"
+#include "server/store/retreat.h"
 
 namespace kestrel::sequencer {
 
@@ -24,6 +25,12 @@ class CommittedState {
   /// again.
   /// `decoded` saves decoding the entry's changes, if that has been done already.
   void apply(const Entry& entry, const AroundWrite& around = nullptr, std::vector<FlatChanges> decoded = {});
+  /// Moves the store, the loads and the retry table, which are all that planning reads, to an entry that has
+  /// yet to commit. It keeps the schema. One of the next two must follow, before any snapshot or copy.
+  void write_ahead(const Entry& entry, std::vector<FlatChanges> decoded);
+  /// Does the rest of apply() for that entry, and changes none of those three.
+  void confirm(const Entry& entry, const std::function<void(std::span<const FlatChanges>)>& tell);
+  void take_back();
   /// The last version's, for their memory.
   [[nodiscard]] std::vector<FlatChanges> take_spent_changes() { return std::exchange(changes_, {}); }
   /// Goes on as a lineage that has inherited this state.
@@ -44,6 +51,17 @@ class CommittedState {
   [[nodiscard]] const ServerState& server_state() const { return server_state_; }
 
  private:
+  /// What write_ahead() has replaced, beside what `changes_` notes.
+  struct Before {
+    loads::LoadState loads;
+    RetryTable retries;
+    std::vector<store::Retreat> stores;
+  };
+
+  /// Gives the entry's changes to `changes_`.
+  void stage(const Entry& entry, std::vector<FlatChanges> decoded);
+  void write(const Entry& entry);
+  void conclude(const Entry& entry);
   void part_from_snapshot();
 
   checkpoint::Checkpoint checkpoint_;  ///< Kept current, but for its server state.
@@ -51,6 +69,7 @@ class CommittedState {
   ForEach for_each_;
   ByChannel<std::weak_ptr<store::PastVersion>> snapshot_;
   std::vector<FlatChanges> changes_;  ///< Kept for its memory.
+  std::optional<Before> before_;
 };
 
 }  // namespace kestrel::sequencer

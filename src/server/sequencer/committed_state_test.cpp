@@ -39,5 +39,41 @@ TEST(CommittedState, ItsSnapshotsOutlastLaterVersionsLaterSnapshotsAndItself) {
   for (const auto& [snapshot, row] : taken) EXPECT_EQ(snapshot.pages[0]->take_page()->row(0), row);
 }
 
+/// It edits a record, and has a receipt and a note for loaders.
+Entry busy_entry(const CommittedState& state) {
+  store::Planner planner(state.store());
+  planner.add({.commands = {set_bid(numbered_key(0), -5)}});
+  const store::Plan plan = planner.plan();
+  Entry entry{.commit = {.version = state.store().version() + 1},
+              .outcomes = {{.remember = RetryKey{{1, "run"}, 1}, .receipt = encode_receipt({})}},
+              .loads = {.streamed = {{1, loads::FieldSet(2)}}}};
+  entry.channels[0].changes =
+      report_codec::encode_report(state.store().schema(), plan.changes, plan.previous);
+  return entry;
+}
+
+auto summary_of(const CommittedState& state) {
+  Bytes loads;
+  Writer out(loads);
+  write_load_state(out, state.loads());
+  return std::tuple(state.store().version(), state.store()[0].row(0), loads, state.copy().server_state);
+}
+
+TEST(CommittedState, AnEntryThatIsWrittenAheadIsTakenBackWholeOrAppliesAsAnyOther) {
+  const checkpoint::Checkpoint first{.store = loaded_store(10)};
+  CommittedState state(first);
+  CommittedState standby(first);
+  const Entry entry = busy_entry(state);
+  state.write_ahead(entry, {});
+  EXPECT_EQ(state.server_state().retries.last({1, "run"}), 1);
+  state.take_back();
+  EXPECT_EQ(summary_of(state), summary_of(standby));
+
+  state.write_ahead(entry, {});
+  state.confirm(entry, [](std::span<const FlatChanges> changes) { EXPECT_EQ(changes[0].cell_count(), 1); });
+  standby.apply(entry);
+  EXPECT_EQ(summary_of(state), summary_of(standby));
+}
+
 }  // namespace
 }  // namespace kestrel::sequencer

@@ -3,6 +3,11 @@
 namespace kestrel::sequencer {
 
 void ServerState::apply(const Entry& entry) {
+  apply_but_receipts(entry);
+  take_receipts(entry);
+}
+
+void ServerState::apply_but_receipts(const Entry& entry) {
   starts_lineage = false;
   if (!first_stamp) first_stamp = entry.is_outdated ? FeedTime() : entry.commit.time;
   silence = silence_after(entry);
@@ -11,6 +16,9 @@ void ServerState::apply(const Entry& entry) {
   if (entry.controls) controls = *entry.controls;
   seats.apply(entry.commit, entry.seat_change, furthest_heard(entry.watermarks()),
               {entry.holds_key, entry.is_outdated, entry.doubts_time, entry.day_follows_clock});
+}
+
+void ServerState::take_receipts(const Entry& entry) {
   for (const Outcome& outcome : entry.outcomes) {
     if (outcome.remember) retries.remember(*outcome.remember, outcome.receipt);
   }

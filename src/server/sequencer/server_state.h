@@ -17,6 +17,9 @@ struct ServerState {
   std::optional<FeedTime> first_stamp;
 
   void apply(const Entry& entry);
+  /// These two do the same, in either order. Only the second touches `retries`.
+  void apply_but_receipts(const Entry& entry);
+  void take_receipts(const Entry& entry);
   /// What `silence` becomes by that entry, which need not name the silent publishers yet.
   [[nodiscard]] publishers::Silence silence_after(const Entry& entry) const;
 };

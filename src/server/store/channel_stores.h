@@ -52,6 +52,7 @@ class ChannelStores {
              PastVersion* past = nullptr);
   /// The same for those who hold the changes as edits.
   Replaced apply(ChannelIndex channel, const Changes& changes);
+  void turn_back(ChannelIndex channel) { stores_[channel].turn_back(); }
   /// Takes a later version of the schema. A new channel starts empty. Throws FormatError if it has fewer.
   void extend_schema(const Schema& schema);
 

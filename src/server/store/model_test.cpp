@@ -9,7 +9,7 @@
 #include "base/record/limits.h"
 #include "format/report_codec/flat_report.h"
 #include "format/report_codec/section_codec.h"
-#include "server/store/past_version.h"
+#include "server/store/retreat.h"
 #include "server/store/test_support.h"
 
 namespace kestrel::store_testing {
@@ -193,6 +193,39 @@ TEST_P(ModelTest, APastVersionGivesItsPagesWhateverFollows) {
       expect_same_page(past.take_page().get(), expected.peek(number), expected.version());
     }
   }
+}
+
+TEST_P(ModelTest, AVersionThatIsTakenBackLeavesNoTrace) {
+  store::ChannelStores stores(loaded_store(GetParam() % 2 * 1000, 3));
+  const store::Store first = stores[0];
+  store::PastVersion past(stores[0]);
+  const auto plan = [&](bool shrinking) {
+    store::Planner planner(stores);
+    for (int count = 0; count < 3; ++count) planner.add(random_batch(shrinking));
+    const store::Plan planned = planner.plan();
+    FlatChanges changes;
+    report_codec::decode_report(
+        stores.schema(), report_codec::encode_report(stores.schema(), planned.changes, planned.previous),
+        changes);
+    return changes;
+  };
+  for (int step = 0; step < 80 && !HasFailure(); ++step) {
+    const store::Store before = stores[0];
+    FlatChanges failed = plan(below(2) == 0);
+    const store::Retreat retreat(stores[0], failed);
+    stores.apply(0, failed, pool_.as_for_each(), &past);
+    retreat.take_back(stores, 0, failed, pool_.as_for_each(), &past);
+
+    ASSERT_EQ(stores.version(), before.version());
+    ASSERT_EQ(stores[0].page_count(), before.page_count());
+    for (PageNumber number = 0; number < before.page_count(); ++number)
+      expect_same_page(stores[0].peek(number), before.peek(number), before.version());
+    EXPECT_TRUE(contents(stores[0]) == contents(before));
+    FlatChanges next = plan(step / 20 % 2 == 1);
+    stores.apply(0, next, nullptr, &past);
+  }
+  for (PageNumber number = 0; number < first.page_count(); ++number)
+    expect_same_page(past.take_page().get(), first.peek(number), first.version());
 }
 
 TEST(PastVersion, MakesTheStoreCopyNoPageUntilItHasKeptTooMuch) {

@@ -58,6 +58,8 @@ class Store {
   void apply(FlatChanges& changes, const ForEach& for_each = nullptr);
   /// The same for those who hold the changes as edits.
   Replaced apply(const Changes& changes);
+  /// Makes the next apply() lead to the version before this one. It is for a Retreat alone.
+  void turn_back() { version_ -= 2; }
   /// Takes a later version of the schema. Its new groups count as changed at the next version.
   void extend_schema(Schema schema);
 

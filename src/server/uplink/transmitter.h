@@ -3,11 +3,13 @@
 //
 // The first two hardly wait for each other. The thread that commits leaves each report in a tray, and then
 // applies it to the store. The maker of packets airs it meanwhile, and leaves word of its progress in the
-// tray. It locks the store only to plan and to pick pages, and skips both while a version is being applied.
+// tray. It locks the store only to plan and to pick pages, and skips both while a version is being applied,
+// or has been written ahead of its commit.
 #pragma once
 
 #include "base/os/waits.h"
 #include "server/broadcast/multiplex.h"
+#include "server/uplink/commit_gate.h"
 #include "server/uplink/deliveries.h"
 #include "server/uplink/send_queue.h"
 #include "server/uplink/version_gap.h"
@@ -44,7 +46,8 @@ class Transmitter {
   void attach(Lineage lineage, const store::ChannelStores& stores);
   void detach();
 
-  /// Runs `action` while nothing else uses the Multiplex. Does nothing while none is attached.
+  /// Runs `action` while nothing else uses the Multiplex. Does nothing while none is attached. It
+  /// waits while the stores are ahead of the log.
   void with_multiplex(const std::function<void(broadcast::Multiplex&)>& action);
 
   /// A version in the log, by channel.
@@ -58,6 +61,14 @@ class Transmitter {
   /// `write` moves the stores to that version.
   void apply(const Committed& version, std::span<const FlatChanges> changes,
              const std::function<void()>& write);
+  /// `write` moves the stores to a version that has yet to commit. Nothing reads them for the air until
+  /// release_stores(), which must follow apply() for that version, or take_back().
+  void write_ahead(const std::function<void()>& write);
+  /// `write` moves them to the last committed version again.
+  void take_back(const std::function<void()>& write);
+  void release_stores();
+  /// Whoever else reads the stores needs a pass.
+  CommitGate& gate() { return gate_; }
   /// What the next entry needs to know of the air.
   struct Room {
     ByChannel<Bytes> bookmarks;
@@ -104,8 +115,10 @@ class Transmitter {
   bool poll(broadcast::Multiplex& multiplex, Duration ahead);
   /// Gives the Multiplex what is in the tray, and leaves word of its progress there.
   void exchange_news(broadcast::Multiplex& multiplex);
-  /// As Threading::with_store.
-  bool with_store(const std::function<void()>& use);
+  /// with_multiplex(), whatever the gate says.
+  void lock_multiplex(const std::function<void(broadcast::Multiplex&)>& action);
+  /// As Threading::with_store, or with `ahead` as Threading::beside_store.
+  bool with_store(const std::function<void()>& use, bool ahead = false);
   /// For the thread that commits, which goes first.
   std::unique_lock<std::mutex> claim_store();
   void review_plans(const broadcast::Multiplex& multiplex);
@@ -139,6 +152,8 @@ class Transmitter {
   std::mutex store_mutex_;
   std::atomic<bool> store_wanted_ = false;  ///< The thread that commits is waiting for it.
   std::atomic<bool> store_missed_ = false;  ///< The maker of packets has found it taken.
+  CommitGate gate_;
+  std::atomic<bool> was_ahead_ = false;  ///< Since the channels last stocked up with pages.
 
   /// These belong to the thread that commits.
   std::optional<std::uint32_t> schema_version_;          ///< The last that the Multiplex has been given.
