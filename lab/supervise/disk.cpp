@@ -113,6 +113,18 @@ void Disk::make_member_folder(std::shared_ptr<const Seed> seed) {
   newest = MemberLog{std::move(seed)};
 }
 
+void Disk::fall_back_to(const cluster::Memory& memory) {
+  if (!newest || newest->seed->generation != memory.generation) return;
+  std::vector<Entry>& entries = newest->entries;
+  while (entries.size() > std::max<std::size_t>(memory.reach.index, 1)) {
+    const bool is_remembered =
+        entries.back().kind == Entry::Kind::kWrite && newest->position().head <= memory.reach.head;
+    if (is_remembered || entries[entries.size() - 2].term < memory.reach.term) break;
+    entries.pop_back();
+    newest->committed = std::min(newest->committed, entries.size() - 1);
+  }
+}
+
 void Disk::keep_only_newest() {
   newest->opened = true;
   kept.reset();

@@ -79,6 +79,8 @@ struct Disk {
   void make_member_folder(std::shared_ptr<const Seed> seed);
   /// The newest log has opened, so the rest can go.
   void keep_only_newest();
+  /// Becomes the oldest copy of itself that has all of that memory.
+  void fall_back_to(const cluster::Memory& memory);
 
  private:
   [[nodiscard]] const MemberLog* served_log() const;

@@ -13,6 +13,14 @@ std::optional<Stop> stop_named_by(const Machine& machine) {
   return says("is an old copy") ? std::optional(Stop::kUnprovenDisk) : std::nullopt;
 }
 
+bool has_copy_with_memory(const World& world, const cluster::MemberStatuses& statuses) {
+  for (std::size_t server = 0; server < world.size(); ++server) {
+    if (statuses[server] && statuses[server]->memory && world.machines[server].harm == Machine::Harm::kOld)
+      return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 bool Judge::is_open(std::size_t server) const {
@@ -56,6 +64,10 @@ void Judge::see_seed(const std::shared_ptr<const Seed>& seed, const cluster::Mem
     may_have_forked_ = true;
     shown_ = last_;
     opened_.erase(opened_.lower_bound(seed->generation), opened_.end());
+  } else if (!seed->contents.holds(shown_) && has_copy_with_memory(world_, statuses)) {
+    // That server had yet to apply the version, which therefore was not acknowledged.
+    may_have_forked_ = true;
+    shown_ = last_;
   } else if (!seed->contents.holds(shown_)) {
     fault = fmt::format("lacks version {}, which an open log had committed", shown_.version);
   } else if (opened_.lower_bound(seed->generation) != opened_.end()) {

@@ -20,7 +20,7 @@ constexpr int kLongestStallMs = 400;
 
 Process::Process(World& world, Etcd& etcd, std::size_t self) : world_(world), etcd_(etcd), self_(self) {
   ++machine().starts;
-  machine().core.emplace(name_of(self), machine().disk.promise, true);
+  machine().core.emplace(name_of(self), machine().disk.promise, true, machine().memory);
   stop_member();
   config::ServerList list;
   for (std::size_t server = 0; server < world.size(); ++server) list.servers.push_back({name_of(server)});
@@ -29,6 +29,7 @@ Process::Process(World& world, Etcd& etcd, std::size_t self) : world_(world), et
 
 Process::~Process() {
   machine().member.reset();
+  machine().memory = core().memory();
   machine().core.reset();
 }
 
@@ -88,17 +89,22 @@ std::optional<Place> Process::call(std::size_t from, std::size_t to, const Reque
 
 /// As the endpoint and MemberRemoval answer.
 std::optional<Place> Process::ask_for_change(std::size_t server, Entry change, std::size_t voters_to_leave) {
-  return call(self_, server, [=, &etcd = etcd_, &other = world_.machines[server]]() -> std::optional<Place> {
-    if (other.core->status().phase != cluster::Phase::kVoting || !etcd.has_quorum(server))
-      return std::nullopt;
-    if (change.kind == Entry::Kind::kRemove) {
-      const Contents& known = other.member->applied;
-      const Seat* seat = known.seat_of(change.value);
-      const bool is_needed = known.voters().count() <= std::max(voters_to_leave, cluster::kFewestVoters);
-      if (!etcd.leads(server) || seat == nullptr || (seat->votes && is_needed)) return std::nullopt;
-    }
-    return etcd.propose(server, change);
-  });
+  return call(self_, server,
+              [=, caller = name_of(self_), &etcd = etcd_,
+               &other = world_.machines[server]]() -> std::optional<Place> {
+                if (other.core->status().phase != cluster::Phase::kVoting || !etcd.has_quorum(server))
+                  return std::nullopt;
+                if (change.kind == Entry::Kind::kRemove) {
+                  const Contents& known = other.member->applied;
+                  const Seat* seat = known.seat_of(change.value);
+                  const bool is_needed =
+                      known.voters().count() <= std::max(voters_to_leave, cluster::kFewestVoters);
+                  if (!etcd.leads(server) || seat == nullptr || (seat->votes && is_needed))
+                    return std::nullopt;
+                }
+                if (change.kind == Entry::Kind::kPromote) other.core->sponsor(caller);
+                return etcd.propose(server, change);
+              });
 }
 
 void Process::change_members(const Entry& change, Step next) {
@@ -130,7 +136,7 @@ void Process::await_probe() {
   if (awaited_ && etcd_.has_applied(self_, *awaited_)) return then(&Process::after_probe);
   const bool is_late = world_.now - began_ > kCalmRest;
   if (core().is_quorum_gone() || world_.now - began_ > kLongestProbe ||
-      (is_late && has_lost_quorum_for_good(voters(), ask_all()))) {
+      (is_late && has_lost_quorum_for_good(voters(), core().memory().generation, ask_all()))) {
     core().failed_to_write(voters());
     return begin_asking();
   }
@@ -141,6 +147,7 @@ void Process::await_probe() {
 void Process::after_probe() {
   if (!machine().member) return fail("the member has ended");
   held_ = machine().member->applied.writes.size();
+  core().reached(machine().reach());
   const bool leads = etcd_.leads(self_);
   core().wrote(!leads, leads ? voters() : cluster::Voters());
   if (!core().is_open() && core().may_open(voters().latest.count())) {
@@ -155,11 +162,8 @@ void Process::after_probe() {
 
 void Process::call_roll() {
   const MemberStatuses statuses = ask_all();
-  cluster::ServerSet halted;
-  for (std::size_t server = 0; server < world_.size(); ++server)
-    halted[server] = world_.finds_port_closed(self_, server);
   const cluster::ServerSet all = voters().latest;
-  const std::optional<std::size_t> chosen = core().silent_voters().choose(statuses, all, began_, halted);
+  const std::optional<std::size_t> chosen = core().silent_voters().choose(statuses, all, began_);
   if (!chosen) return begin_asking();
   for (std::size_t server = 0; server < world_.size(); ++server) {
     if (statuses[*chosen] || !ask_through(server, *chosen)) continue;
@@ -167,9 +171,30 @@ void Process::call_roll() {
     return begin_asking();
   }
   const MemberId member = std::ranges::find(machine().member->applied.seats, *chosen, &Seat::server)->member;
-  awaited_ = ask_for_change(self_, {Entry::Kind::kRemove, member}, all.count() - 1);
-  if (!awaited_) return begin_asking();
+  const cluster::Reach reach = machine().reach();
+  warning_ = {core().memory().generation, {reach.term, reach.index}, member};
+  voters_to_leave_ = all.count() - 1;
   world_.tell(self_, "removes " + name_of(*chosen));
+  then(&Process::warn_quorum);
+}
+
+void Process::warn_quorum() {
+  if (!machine().member) return fail("the member has ended");
+  std::size_t warned = 0;
+  for (const Seat& seat : machine().member->applied.seats) {
+    const auto request = [&other = world_.machines[seat.server], warning = warning_] {
+      other.core->warn(warning);
+      return other.core->status().phase == cluster::Phase::kVoting ? std::optional(Place()) : std::nullopt;
+    };
+    if (seat.votes && seat.member != warning_.member && call(self_, seat.server, request)) ++warned;
+  }
+  if (warned < cluster::majority_of(voters().latest.count())) return begin_asking();
+  then(&Process::remove_silent);
+}
+
+void Process::remove_silent() {
+  awaited_ = ask_for_change(self_, {Entry::Kind::kRemove, warning_.member}, voters_to_leave_);
+  if (!awaited_) return begin_asking();
   began_ = world_.now;
   then(&Process::await_removal);
 }
@@ -229,8 +254,8 @@ void Process::obtain_promise() {
   const std::size_t server = decision_.promisers[turn_++];
   const std::size_t sender = statuses_[server]->heard_through.value_or(self_);
   const auto request = [&other = world_.machines[server], stop = statuses_[server]->stop,
-                        promise = decision_.promise]() -> std::optional<Place> {
-    if (!other.core->promise(stop, promise)) return std::nullopt;
+                        promise = decision_.promise, seeder = name_of(self_)]() -> std::optional<Place> {
+    if (!other.core->promise(stop, promise, seeder)) return std::nullopt;
     other.disk.promise = other.core->status().promise;
     return Place();
   };
@@ -274,8 +299,10 @@ void Process::clear_seats() {
   if (!world_.hears(self_, sponsor) || !etcd_.has_quorum(sponsor))
     return fail("the sponsor listed no members");
   const std::vector<Seat> seats = world_.machines[sponsor].member->applied.seats;
-  if (const auto own = std::ranges::find(seats, self_, &Seat::server); own != seats.end())
+  if (const auto own = std::ranges::find(seats, self_, &Seat::server); own != seats.end()) {
+    core().give_up_seat();
     return change_members({Entry::Kind::kRemove, own->member}, &Process::clear_seats);
+  }
   if (const auto learner = std::ranges::find(seats, false, &Seat::votes); learner != seats.end()) {
     if (!core().is_abandoned(learner->member, ask_through(sponsor, learner->server), world_.now))
       return fail("another server's learner is in the way");
@@ -326,7 +353,10 @@ void Process::adopt() {
   if (!machine().member) return fail("the new member does not answer");
   const MemberLog& log = *machine().disk.newest;
   held_ = machine().member->applied.writes.size();
-  core().voting(log.position(), log.seed->history, 0);
+  cluster::LogPosition applied = log.position();
+  const cluster::Reach reach = machine().reach();
+  std::tie(applied.term, applied.index, applied.head) = std::tie(reach.term, reach.index, reach.head);
+  core().voting(applied, machine().member->id, log.seed->history, 0);
   begin_round();
 }
 

@@ -44,6 +44,8 @@ class Process {
   void await_probe();
   void after_probe();
   void call_roll();
+  void warn_quorum();
+  void remove_silent();
   void await_removal();
   void begin_asking();
   void ask_next();
@@ -76,6 +78,8 @@ class Process {
   cluster::Decision decision_;
   std::optional<Place> awaited_;
   MemberId learner_ = 0;
+  cluster::Warning warning_;
+  std::size_t voters_to_leave_ = 0;
   Version held_ = 0;
 };
 

@@ -14,6 +14,7 @@ constexpr Duration kTick = std::chrono::milliseconds(10);
 constexpr Duration kStormSpan = std::chrono::seconds(60);
 constexpr Duration kAftermath = std::chrono::milliseconds(500);
 constexpr Duration kHealingPatience = std::chrono::seconds(30);
+constexpr Duration kReturnPatience = std::chrono::seconds(5);
 /// A status that asks for an operator counts once it has stood for this long.
 constexpr Duration kStopSpan = std::chrono::seconds(2);
 
@@ -58,6 +59,42 @@ class Story {
     return std::move(outcome_);
   }
 
+  Outcome play_crashes() {
+    world_.stormy = false;
+    const auto idle = [&](Duration span) { run_until(span, [] { return false; }); };
+    idle(kReturnPatience + spread(0.01, 1));
+    // A server that has been taken off the voters is of no use until it has joined them again.
+    const Duration before_removal = world_.size() == config::kFewestServers
+                                        ? cluster::SilentVoters::kLastSparePatience
+                                        : cluster::SilentVoters::kPatience;
+    std::vector<std::size_t> order;
+    while (order.size() < world_.size()) {
+      const std::size_t server = world_.random.below(world_.size());
+      if (std::ranges::count(order, server) == 0) order.push_back(server);
+    }
+    const std::size_t majority = cluster::majority_of(world_.size());
+    const std::vector<std::size_t> back(order.begin(), order.begin() + majority);
+    const std::size_t first = world_.random.below(world_.size());
+    for (std::size_t turn = 0; turn < world_.size(); ++turn) {
+      const std::size_t server = (first + turn) % world_.size();
+      if (std::ranges::count(back, server) > 0 && world_.random.chance(0.3)) continue;
+      end(server, Instant::max());
+      note(server, "crash");
+      idle(spread(0.01, seconds(before_removal) / static_cast<double>(world_.size())));
+    }
+    for (const std::size_t server : back) start_at_[server] = {};
+    while (world_.random.chance(0.5)) {
+      idle(spread(0.05, 2));
+      const std::size_t server = back[world_.random.below(majority)];
+      end(server, world_.now);
+      note(server, "crash in a start");
+    }
+    const Version last = judge_.acknowledged();
+    const bool went_on = run_until(kReturnPatience, [&] { return judge_.acknowledged() > last; });
+    outcome_.violation = went_on || is_over() ? judge_.violation() : "a majority is back, and waits";
+    return std::move(outcome_);
+  }
+
  private:
   /// Each order of magnitude of seconds is as likely as any other.
   Duration spread(double least, double most) {
@@ -92,6 +129,12 @@ class Story {
     if (world_.is_awake(origin) && world_.machines[origin].core->is_open() && world_.random.chance(0.3))
       etcd_.propose(origin, {Entry::Kind::kWrite, world_.unique_number()});
     etcd_.step();
+    for (Machine& machine : world_.machines) {
+      if (!machine.member || !machine.core->is_open() || world_.now < machine.paused_until) continue;
+      // The server hears only of versions, and only of the last one's term.
+      const cluster::Reach reach = machine.reach();
+      if (reach.head > machine.core->memory().reach.head) machine.core->reached({reach.term, 0, reach.head});
+    }
     judge_.acknowledge();
   }
 
@@ -136,10 +179,13 @@ class Story {
       case 5:
       case 6:
         end(server, until);
-        return note(server, "crash");
+        note(server, "crash");
+        if (world_.random.chance(0.3)) spoil(server);
+        return;
       default:
         end(server, until);
         machine.dark_until = until;
+        machine.memory = {};
         note(server, "reboot");
         if (kind > 7) spoil(server);
     }
@@ -156,6 +202,11 @@ class Story {
     const auto others = [&](Harm harm) { return judge_.count(harm) - (machine.harm == harm ? 1 : 0); };
     if (others(Harm::kEmpty) + others(Harm::kOld) >= most_spoiled_) return;
     const std::vector<Disk>& copies = copies_[server];
+    if (others(Harm::kOld) == 0 && machine.memory.generation != 0 && world_.random.chance(0.5)) {
+      machine.disk.fall_back_to(machine.memory);
+      machine.harm = machine.harm == Harm::kEmpty ? Harm::kEmpty : Harm::kOld;
+      return note(server, "old disk that has all of its server's memory");
+    }
     if (others(Harm::kOld) == 0 && !copies.empty() && world_.random.chance(0.6)) {
       machine.disk = world_.random.favourite(std::views::reverse(copies));
       machine.harm = Harm::kOld;
@@ -241,5 +292,7 @@ class Story {
 }  // namespace
 
 Outcome play_story(std::size_t servers, std::uint64_t seed) { return Story(servers, seed).play(); }
+
+Outcome play_crashes(std::size_t servers, std::uint64_t seed) { return Story(servers, seed).play_crashes(); }
 
 }  // namespace kestrel::lab::supervise

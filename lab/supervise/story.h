@@ -16,5 +16,7 @@ struct Outcome {
 
 /// The same arguments give the same story.
 Outcome play_story(std::size_t servers, std::uint64_t seed);
+/// Any number of processes crash, and only a majority come back. Those may crash again as they start.
+Outcome play_crashes(std::size_t servers, std::uint64_t seed);
 
 }  // namespace kestrel::lab::supervise

@@ -10,12 +10,12 @@ namespace {
 using Tally = std::map<std::string, std::uint64_t>;
 
 /// KESTREL_SUPERVISOR_SEEDS plays so many in place of `seeds`. The first that fails is told in full.
-Tally play_seeds(std::size_t servers, std::uint64_t seeds) {
+Tally play_seeds(std::size_t servers, std::uint64_t seeds, decltype(&play_story) play = play_story) {
   if (const char* more = std::getenv("KESTREL_SUPERVISOR_SEEDS"))
     seeds = std::stoull(more);  // NOLINT(*-mt-unsafe)
   Tally tally;
   for (std::uint64_t seed = 1; seed <= seeds; ++seed) {
-    const Outcome outcome = play_story(servers, seed);
+    const Outcome outcome = play(servers, seed);
     EXPECT_EQ(outcome.violation, "") << "seed " << seed << "\n"
                                      << (testing::Test::HasFailure() ? "" : outcome.transcript);
     for (const auto& [event, count] : outcome.tally) tally[event] += count;
@@ -35,6 +35,11 @@ TEST(SupervisorStories, OneServerLosesNothingAndGoesOn) { EXPECT_GT(play_seeds(1
 TEST(SupervisorStories, ThreeServersLoseNothingAndGoOn) { expect_depth(play_seeds(3, 1500)); }
 
 TEST(SupervisorStories, FiveServersLoseNothingAndGoOn) { expect_depth(play_seeds(5, 800)); }
+
+TEST(SupervisorStories, AMajorityThatIsBackFromCrashesGoesOnWithinFiveSeconds) {
+  for (const std::size_t servers : {3, 5})
+    EXPECT_GT(play_seeds(servers, 500, play_crashes)["seeds without a silent server"], 0);
+}
 
 TEST(SupervisorStories, ASeedTellsTheSameStoryAgain) {
   EXPECT_EQ(play_story(3, 1).transcript, play_story(3, 1).transcript);

@@ -25,12 +25,20 @@ struct Machine {
   Disk disk{.has_permit = true};
   Harm harm = Harm::kNone;                      ///< To the disk, since it last voted in an open log.
   std::optional<cluster::SupervisorCore> core;  ///< While its server runs.
+  cluster::Memory memory;                       ///< As its last process left it.
   std::uint64_t starts = 0;
   std::optional<Member> member;
   Instant dark_until;  ///< It is rebooting, and does not even refuse connections.
   Instant paused_until;
   Instant lags_until;  ///< Its member takes few of the entries that it is sent.
   std::array<Instant, config::kMostServers> cut_until{};
+
+  /// Of its running member.
+  [[nodiscard]] cluster::Reach reach() const {
+    const std::size_t applied = member->committed;
+    return {applied == 0 ? 0 : disk.newest->entries[applied - 1].term, applied,
+            member->applied.writes.size()};
+  }
 };
 
 struct World {

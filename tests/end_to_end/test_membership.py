@@ -51,12 +51,26 @@ def test_a_server_is_replaced_by_an_empty_one(make_feed):
     assert volumes(feed) == {"11"}
 
 
+def test_two_of_three_go_on_when_one_crashes_after_another_and_the_first_is_back(make_feed):
+    feed = make_feed(servers=3)
+    first, second, third = feed.servers
+    first.kill()
+    time.sleep(5)
+    publish(third, 12)
+    second.kill()
+    first.start()
+    wait_until(lambda: first.status().get("ready"), "its return")
+    assert first.redis().hget("K0001", "volume") == "12"
+    publish(first, 13)
+    assert volumes(feed.start()) == {"13"}
+
+
 def test_one_gone_and_one_restarted_waits_for_confirmation(make_feed):
     feed = make_feed(servers=3)
     first, restarted, gone = feed.servers
     publish(first, 12)
     gone.kill()
-    restarted.kill()
+    restarted.lose_power()
     restarted.start()
     wait_for_words(first, f"waiting for {gone.name} to answer")
     wait_until(lambda: not members(first)["quorum"], "the loss of the quorum")
@@ -76,7 +90,7 @@ def test_replace_succeeds_only_with_a_quorum_though_it_has_only_just_gone(make_f
     first, restarted, gone = feed.servers
     gone.kill()
     publish(first, 12)
-    restarted.kill()
+    restarted.lose_power()
     restarted.start()
     kestrel("replace", "--config", first.config, gone.name, "--confirm-off")
     wait_until(lambda: restarted.status().get("ready"), "the restarted server")
@@ -136,8 +150,9 @@ def lose_two_of_five(make_feed):
 
 
 def restart(servers):
+    """As after a reboot."""
     for server in servers:
-        server.kill()
+        server.lose_power()
     for server in servers:
         server.start()
 
@@ -179,6 +194,7 @@ def cut_the_power(feed):
         server.signal(signal.SIGKILL)
     for server in feed.servers:
         server.process.wait()
+        server.lose_power()
 
 
 def restart_five_with_two_empty_voters(make_feed):

@@ -7,7 +7,6 @@ import pytest
 
 from harness import wait_until
 from server_rig import Publisher, asks_to_vouch_for, kill_and_await_removal
-from test_known_faults import known_fault
 
 
 def start_on_a_very_slow_disk(server):
@@ -16,9 +15,7 @@ def start_on_a_very_slow_disk(server):
     server.start(*tracer, f"--trace={syncs}", f"--inject={syncs}:delay_exit=900ms")
 
 
-@pytest.mark.parametrize(
-    "keeps_its_vote", [True, pytest.param(False, marks=known_fault("the last of two voters is not trusted"))]
-)
+@pytest.mark.parametrize("keeps_its_vote", [True, False])
 def test_the_others_go_on_from_the_best_log_on_a_very_slow_disk(make_feed, quiet_disk, keeps_its_vote):
     feed = make_feed(servers=3, place=quiet_disk)
     slow, emptied, lagging = feed.servers

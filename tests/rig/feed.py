@@ -31,8 +31,9 @@ class Server:
         self.config = bundle / "server.toml"
         self.data = bundle / "data"
         self.log = bundle.parent.parent / f"{self.name}.log"
-        servers = tomllib.loads(self.config.read_text())["servers"]
-        own = next(server for server in servers if server["name"] == self.name)
+        settings = tomllib.loads(self.config.read_text())
+        self._memory = Path(f"/dev/shm/kestrel-{os.geteuid()}/{settings['feed_id']}-{self.name}")
+        own = next(server for server in settings["servers"] if server["name"] == self.name)
         self.host, self.port, self.status_port = own["host"], own["port"], own["port"] + 1
         self.process: subprocess.Popen[bytes] | None = None
 
@@ -53,6 +54,11 @@ class Server:
         if self.process and self.running():
             self.signal(signal.SIGKILL)
             self.process.wait()
+
+    def lose_power(self) -> None:
+        """Kills it, and takes away what it keeps in its machine's memory."""
+        self.kill()
+        self._memory.unlink(missing_ok=True)
 
     def stop(self) -> int:
         """Stops it in good order, and gives its exit status."""

@@ -31,8 +31,9 @@ std::optional<std::size_t> best_disk(const MemberStatuses& statuses);
 /// The first of equals.
 std::optional<std::size_t> best_log(const MemberStatuses& statuses);
 
-/// Whether so many of those voters have stopped their members that the rest can never write again.
-bool has_lost_quorum_for_good(const Voters& voters, const MemberStatuses& statuses);
+/// Whether so many of those voters have stopped their members that the rest can never write again, or only
+/// with silent ones that a seed can do without.
+bool has_lost_quorum_for_good(const Voters& voters, Generation generation, const MemberStatuses& statuses);
 
 /// Which acknowledged updates the best log of those that answer may lack.
 enum class Loss : std::uint8_t {

@@ -343,8 +343,58 @@ TEST(DiskRule, AFailingMemberRunsOnWhileAnybodyIsSilent) {
   EXPECT_THAT(decision.reason, HasSubstr("waiting for c to answer"));
 }
 
-// To go on is safe only with proof that the restarted server's disk is no old copy, and no disk has any.
-TEST(DiskRule, TwoOfThreeGoOnWhenOneOfThemHasRestarted) {
+/// It voted in generation 1, with a member of that number.
+MemberStatus proved(std::uint64_t member, MemberStatus status = among(0b111)) {
+  status.memory = {.generation = 1, .member = member};
+  return status;
+}
+
+TEST(DiskRule, AMajorityOfVotersWithProvedDisksGoOn) {
+  MemberStatus running = proved(1, failing());
+  running.voters = among(0b111).voters;
+  EXPECT_EQ(at_once({running, proved(2), kSilent}).action, kStop);
+  EXPECT_EQ(in_the_end({running, among(0b111), kSilent}).action, kWait);
+  EXPECT_EQ(at_once({proved(1), proved(2), kSilent}).action, kSeed);
+  EXPECT_EQ(at_once({proved(1), among(0b111), kSilent}).action, kWait);
+  const auto of_five = [](std::uint64_t member) { return proved(member, among(0b11111)); };
+  EXPECT_EQ(at_once({of_five(1), of_five(2), of_five(3), kSilent, kSilent}).action, kSeed);
+  EXPECT_EQ(at_once({of_five(1), of_five(2), of_five(3), emptied(), emptied()}).action, kSeed);
+  EXPECT_EQ(at_once({of_five(1), of_five(2), among(0b11111), kSilent, kSilent}).action, kWait);
+}
+
+// The other two could then go on by themselves too, even if the disk of one has forgotten this seed.
+TEST(DiskRule, NoProvedServerCountsThatMayHaveLeftTheVoters) {
+  EXPECT_EQ(at_once({proved(1, among(0b101)), proved(2), kSilent}).action, kWait);
+  EXPECT_EQ(at_once({proved(1), proved(0), kSilent}).action, kWait) << "b has begun to join again";
+  MemberStatus warned = proved(1);
+  warned.memory->leaving = 2;
+  EXPECT_EQ(at_once({warned, proved(2), kSilent}).action, kWait);
+  MemberStatus promoting = proved(1, among(0b111, 0b010));
+  promoting.voters.pending = true;
+  EXPECT_EQ(at_once({promoting, proved(2), kSilent}).action, kWait);
+  MemberStatus outrun = proved(1);
+  outrun.traces.held = {0, 1};
+  EXPECT_EQ(at_once({outrun, proved(2), kSilent}).action, kWait) << "b has run on another machine";
+}
+
+TEST(DiskRule, ASeedThatFailedBesideASilentServerIsTriedAgain) {
+  MemberStatus promised = proved(2);
+  promised.promise.generation = promised.memory->trusted[0] = 2;
+  EXPECT_EQ(at_once({proved(1), promised, kSilent}).promise.generation, 3);
+  promised.promise.generation = 0;
+  EXPECT_EQ(at_once({proved(1), promised, kSilent}).promise.generation, 3) << "b's disk has lost the promise";
+  MemberStatus seeder = proved(4, among(0b001));
+  seeder.position->generation = seeder.memory->generation = 2;
+  seeder.memory->trusted = {2, 2};
+  EXPECT_EQ(at_once({seeder, promised, kSilent}).action, kSeed);
+  seeder.memory->trusted[2] = 2;
+  EXPECT_EQ(at_once({seeder, promised, kSilent}).action, kWait) << "c may have joined";
+  promised.memory->trusted[2] = 2;
+  EXPECT_EQ(at_once({proved(1), promised, kSilent}).action, kWait) << "c may be seeding";
+}
+
+// To go on is safe only with proof that the restarted server's disk is no old copy, and a reboot leaves none.
+TEST(DiskRule, TwoOfThreeGoOnWhenOneOfThemHasRebooted) {
   const MemberStatuses statuses{failing(), holding(1, 2, 3), kSilent};
   expect_failure("waiting for c to answer", [&] {
     const Decision decision = in_the_end(statuses);
@@ -384,7 +434,7 @@ TEST(DiskRule, TwoOfThreeGoOnWhenOneOfThemHasJustMoved) {
   });
 }
 
-TEST(DiskRule, ASeedThatFailedBesideASilentServerIsTriedAgain) {
+TEST(DiskRule, ASeedThatFailedBesideASilentServerIsTriedAgainAfterReboots) {
   MemberStatus promised = among(0b01111);
   promised.promise.generation = 2;
   expect_failure("waiting for e to answer", [&] {
@@ -577,8 +627,8 @@ TEST(DiskRule, AQuorumIsLostForGoodOnlyByVotersThatSayTheyHaveStopped) {
   own.voters = {0b111, 0b111};
   EXPECT_EQ(at_once({own, stopped(), emptied()}).action, kStop);
   EXPECT_EQ(at_once({own, stopped(), failing()}).action, kWait);
-  EXPECT_FALSE(has_lost_quorum_for_good(own.voters, {own, stopped(), kSilent}));
-  EXPECT_FALSE(has_lost_quorum_for_good({}, {failing(), stopped(), stopped()}));
+  EXPECT_FALSE(has_lost_quorum_for_good(own.voters, 1, {own, stopped(), kSilent}));
+  EXPECT_FALSE(has_lost_quorum_for_good({}, 1, {failing(), stopped(), stopped()}));
 }
 
 TEST(DiskRule, AFailingMemberStopsOnlyAfterUnbrokenTrouble) {
@@ -819,13 +869,13 @@ TEST(OwnStatus, APromiseNeedsTheSameStopAndOutlivesTheProcess) {
   const std::uint64_t earlier = own.get().stop;
   own.stopped();
   own.core()->surveyed({});
-  EXPECT_FALSE(own.promise(earlier, {1}));
-  EXPECT_TRUE(own.promise(own.get().stop, {1}));
-  EXPECT_FALSE(own.promise(own.get().stop, {1}));
-  EXPECT_TRUE(own.promise(own.get().stop, {2}));
+  EXPECT_FALSE(own.promise(earlier, {1}, "a"));
+  EXPECT_TRUE(own.promise(own.get().stop, {1}, "a"));
+  EXPECT_FALSE(own.promise(own.get().stop, {1}, "a"));
+  EXPECT_TRUE(own.promise(own.get().stop, {2}, "a"));
   EXPECT_FALSE(own.core()->begin_seeding(1));
   EXPECT_TRUE(own.core()->begin_seeding(2));
-  EXPECT_FALSE(own.promise(own.get().stop, {3}));
+  EXPECT_FALSE(own.promise(own.get().stop, {3}, "a"));
   EXPECT_EQ(PromiseKeeper(folder).get().generation, 2);
 }
 

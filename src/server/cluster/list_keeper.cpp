@@ -46,10 +46,11 @@ void ListKeeper::store() {
   }
 }
 
-std::optional<MemberStatus> ListKeeper::ask(const std::string& name, Duration timeout) {
+std::optional<MemberStatus> ListKeeper::ask(const std::string& name, Duration timeout,
+                                            const Warning& warning) {
   const std::shared_lock lock(changing_);
   const std::optional<std::size_t> server = settings_.list().place_of(name);
-  return server ? links_.ask(*server, timeout) : std::nullopt;
+  return server ? links_.ask(*server, timeout, false, warning) : std::nullopt;
 }
 
 bool ListKeeper::pass_promise(const supervision::Request& request) {

@@ -19,7 +19,7 @@ class ListKeeper {
 
   /// These three are safe to call from any thread.
   [[nodiscard]] bool is_displaced() const { return displaced_; }
-  std::optional<MemberStatus> ask(const std::string& name, Duration timeout);
+  std::optional<MemberStatus> ask(const std::string& name, Duration timeout, const Warning& warning = {});
   bool pass_promise(const supervision::Request& request);
 
  private:

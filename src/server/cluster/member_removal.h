@@ -3,8 +3,7 @@
 
 #include <mutex>
 
-#include "server/cluster/supervisor_core.h"
-#include "server/etcd_log/etcd_client.h"
+#include "server/cluster/list_keeper.h"
 
 namespace kestrel::cluster {
 
@@ -12,11 +11,22 @@ namespace kestrel::cluster {
 /// counts the voters just before. Safe to call from any thread.
 class MemberRemoval {
  public:
-  /// Refuses to remove a voter unless `voters_to_leave` remain, and never fewer than kFewestVoters.
-  bool remove(etcd_log::EtcdClient& leader, etcd_log::MemberId member,
-              std::size_t voters_to_leave = kFewestVoters);
+  MemberRemoval(OwnStatus& status, ListKeeper& others) : status_(status), others_(others) {}
+
+  /// For a learner, or a member whose own server asks. It never leaves fewer than kFewestVoters.
+  bool remove(etcd_log::EtcdClient& leader, etcd_log::MemberId member) { return remove(leader, member, {}); }
+  /// For one whose server may not know. It first warns a quorum of the voters, of whom so many must remain.
+  bool dismiss(etcd_log::EtcdClient& leader, etcd_log::MemberId member, std::size_t voters_to_leave) {
+    return remove(leader, member, voters_to_leave);
+  }
 
  private:
+  bool remove(etcd_log::EtcdClient& leader, etcd_log::MemberId member,
+              std::optional<std::size_t> voters_to_leave);
+  bool warn_quorum(const etcd::MemberListResponse& members, const Warning& warning);
+
+  OwnStatus& status_;
+  ListKeeper& others_;
   std::mutex mutex_;
 };
 

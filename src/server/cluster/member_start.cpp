@@ -219,6 +219,7 @@ void MemberStarter::remove_dead_members(std::size_t sponsor) {
   require(members.has_value(), settings_.members[sponsor].name + " did not list the members");
   for (const etcd::Member& member : members->members()) {
     if (belongs_to(member, settings_, settings_.self)) {
+      status_.core()->give_up_seat();
       require(links_.remove_member(sponsor, member.id()), "no quorum removed this server's old member");
     }
   }

@@ -8,13 +8,9 @@
 #include <tuple>
 #include <vector>
 
-#include "base/config/server_list.h"
-#include "base/record/lineage.h"
+#include "server/cluster/memory.h"
 
 namespace kestrel::cluster {
-
-/// One etcd cluster in the life of a log. Each is seeded from the best log of an earlier one.
-using Generation = std::uint64_t;
 
 /// Of a feed that succeeds no other.
 inline constexpr Lineage kFirstLineage = 1;
@@ -128,6 +124,8 @@ struct MemberStatus {
   LineageName served_name = 0;           ///< Of the last log that has opened on its disk.
   /// While it votes, or once surveyed: the latest lineages of that log, with its own last.
   std::vector<Ancestor> history;
+  /// While its member runs, or once surveyed if its disk holds all of it. Only what the rule reads is sent.
+  std::optional<Memory> memory;
   std::optional<std::size_t> heard_through;  ///< Not sent. The server that passed this on, across a cut link.
 };
 

@@ -5,7 +5,7 @@
 #include <mutex>
 
 #include "server/cluster/cluster_settings.h"
-#include "server/cluster/member_removal.h"
+#include "server/cluster/memory_file.h"
 #include "server/cluster/promise_keeper.h"
 #include "server/cluster/supervisor_core.h"
 #include "server/etcd_log/etcd_client.h"
@@ -28,21 +28,30 @@ class OwnStatus {
   /// Long enough to read a full log.
   static constexpr Duration kLongestStep = std::chrono::seconds(20);
 
-  /// Holds the lock to the end of its statement, so that statement must make no other call that waits.
-  struct LockedCore {
-    std::unique_lock<std::mutex> lock;
-    SupervisorCore& core;
+  /// Holds the lock to the end of its statement, so that statement must make no other call that waits. It
+  /// then stores the core's memory.
+  class LockedCore {
+   public:
+    explicit LockedCore(OwnStatus& own) : lock_(own.mutex_), own_(own) {
+      own.core_.note_disk(own.keeper_.disk());
+    }
+    LockedCore(const LockedCore&) = delete;
+    LockedCore& operator=(const LockedCore&) = delete;
+    ~LockedCore() { own_.memory_.set(own_.core_.memory()); }
 
-    SupervisorCore* operator->() const { return &core; }
+    SupervisorCore* operator->() const { return &own_.core_; }
+
+   private:
+    std::scoped_lock<std::mutex> lock_;
+    OwnStatus& own_;
   };
 
   OwnStatus(const ClusterSettings& settings, LogFolder& folder, PromiseKeeper& keeper);
 
-  LockedCore core();
+  LockedCore core() { return LockedCore(*this); }
   [[nodiscard]] MemberStatus get();
   /// Null unless it votes.
   [[nodiscard]] std::shared_ptr<etcd_log::EtcdClient> voter();
-  MemberRemoval& removal() { return removal_; }
 
   /// Logs each change.
   void describe(const std::string& description);
@@ -52,10 +61,11 @@ class OwnStatus {
   /// These four are the core's, with what they need of the disk. A promise waits for the disk unless it
   /// `may_forget`, and throws if that fails.
   void stopped();
-  bool promise(std::uint64_t stop, const Promise& promise, bool may_forget = false);
+  bool promise(std::uint64_t stop, const Promise& promise, std::string_view seeder, bool may_forget = false);
   void prepare_to_vote();
   void voting(std::shared_ptr<etcd_log::EtcdClient> member, const etcd_log::LogState& log,
-              std::vector<Ancestor> history, std::uint32_t etcd_minor);
+              const etcd_log::etcd::StatusResponse& raft, std::vector<Ancestor> history,
+              std::uint32_t etcd_minor);
 
   /// The supervisor's loop calls this at each step, with the time that the step may take.
   void begin_step(Duration longest = kLongestStep);
@@ -73,8 +83,8 @@ class OwnStatus {
  private:
   LogFolder& folder_;
   PromiseKeeper& keeper_;
-  MemberRemoval removal_;
   std::mutex mutex_;
+  MemoryFile memory_;
   SupervisorCore core_;
   std::shared_ptr<etcd_log::EtcdClient> voter_;
   std::atomic<Instant> step_due_ = Instant::max();

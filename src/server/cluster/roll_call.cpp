@@ -27,9 +27,7 @@ void RollCall::take(etcd_log::EtcdClient& leader, Instant began) {
   const MemberStatuses statuses = links_.ask_all(kAskTimeout, has_suspects);
   ServerSet voters = voters_of({members}, settings_).latest;
   std::vector<ServerSet> heard;
-  const auto choose = [&] {
-    return status_.core()->silent_voters().choose(statuses, voters, began, links_.halted());
-  };
+  const auto choose = [&] { return status_.core()->silent_voters().choose(statuses, voters, began); };
   // A site's servers fall silent together, and the feed cannot bear a restart until all of them are removed.
   while (const std::optional<std::size_t> chosen = choose()) {
     if (heard.empty()) heard = heard_by_others(statuses, voters & ~answering(statuses));
@@ -38,8 +36,7 @@ void RollCall::take(etcd_log::EtcdClient& leader, Instant began) {
       break;
     }
     // The choice counted on these very voters, and a joiner may have changed them since.
-    if (!status_.removal().remove(leader, find_member(members, settings_, *chosen)->id(), voters.count() - 1))
-      return;
+    if (!removal_.dismiss(leader, find_member(members, settings_, *chosen)->id(), voters.count() - 1)) return;
     spdlog::warn("log: {} no longer votes, and will join again when it can", settings_.members[*chosen].name);
     voters.reset(*chosen);
   }
@@ -48,8 +45,7 @@ void RollCall::take(etcd_log::EtcdClient& leader, Instant began) {
 
 bool RollCall::keeps_silent_spare(ServerSet voters) {
   if (voters.count() != 3 || majority_of(settings_.members.size()) >= voters.count()) return false;
-  const ServerSet silent = voters & ~answering(links_.ask_all());
-  return silent.count() == 1 && (silent & links_.halted()).none();
+  return (voters & ~answering(links_.ask_all())).count() == 1;
 }
 
 void RollCall::remove_stray(etcd_log::EtcdClient& leader, const etcd::Member& stray) {
@@ -57,7 +53,7 @@ void RollCall::remove_stray(etcd_log::EtcdClient& leader, const etcd::Member& st
   status_.core()->silent_voters() = {};
   const auto is_clogged = [](const std::optional<MemberStatus>& each) { return each && each->clogged; };
   if (std::ranges::any_of(links_.ask_all(kAskTimeout, true), is_clogged)) return;
-  status_.removal().remove(leader, stray.id(), majority_of(settings_.members.size()));
+  removal_.dismiss(leader, stray.id(), majority_of(settings_.members.size()));
 }
 
 void RollCall::yield_to_better_linked(etcd_log::EtcdClient& leader, const etcd::MemberListResponse& members,

@@ -1,15 +1,14 @@
 // The leader's regular look at the other supervisors, which takes silent and former servers off the voters.
 #pragma once
 
-#include "server/cluster/own_status.h"
-#include "server/cluster/supervisor_link.h"
+#include "server/cluster/member_removal.h"
 
 namespace kestrel::cluster {
 
 class RollCall {
  public:
-  RollCall(const ClusterSettings& settings, SupervisorLinks& links, OwnStatus& status)
-      : settings_(settings), links_(links), status_(status) {}
+  RollCall(const ClusterSettings& settings, SupervisorLinks& links, OwnStatus& status, MemberRemoval& removal)
+      : settings_(settings), links_(links), status_(status), removal_(removal) {}
 
   /// Call often while `leader` leads an open log. Silence counts from `began`, when its last write did.
   void take(etcd_log::EtcdClient& leader, Instant began);
@@ -29,6 +28,7 @@ class RollCall {
   const ClusterSettings& settings_;
   SupervisorLinks& links_;
   OwnStatus& status_;
+  MemberRemoval& removal_;
   std::optional<Instant> compared_at_;  ///< When it last heard everybody, or asked whom the others hear.
 };
 

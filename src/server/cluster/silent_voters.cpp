@@ -2,11 +2,11 @@
 
 namespace kestrel::cluster {
 
-std::optional<std::size_t> SilentVoters::choose(const MemberStatuses& statuses, ServerSet voters, Instant now,
-                                                ServerSet halted) {
+std::optional<std::size_t> SilentVoters::choose(const MemberStatuses& statuses, ServerSet voters,
+                                                Instant now) {
   const bool one_is_stopping =
       std::ranges::any_of(statuses, [](const auto& each) { return each && each->stopping; });
-  const bool keeps_spare = voters.count() == 3 && !one_is_stopping;
+  const Duration for_last_spare = one_is_stopping ? kStoppingPatience : kLastSparePatience;
   std::optional<std::size_t> chosen;
   std::size_t writers = 0;
   bool clogged = false;
@@ -18,8 +18,7 @@ std::optional<std::size_t> SilentVoters::choose(const MemberStatuses& statuses, 
     const bool idle = voters[server] && (!status || status->phase < Phase::kStarting);
     std::optional<Instant>& since = idle_since_.at(server);
     since = idle ? std::optional(since.value_or(now)) : std::nullopt;
-    Duration patience = keeps_spare && !status && !halted[server] ? kLastSparePatience : kPatience;
-    if (!status && halted[server] && statuses.size() == config::kFewestServers) patience = kHaltedPatience;
+    const Duration patience = voters.count() == 3 && !status ? for_last_spare : kPatience;
     if (since && now - *since >= patience && !chosen) chosen = server;
   }
   // A silent server's member may be running, and may be what gives the log its quorum.

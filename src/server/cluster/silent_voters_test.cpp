@@ -24,25 +24,25 @@ TEST(SilentVoters, AreRemovedDownToAMajorityOfTheServers) {
 }
 
 TEST(SilentVoters, OneOfThreeKeepsItsVoteThroughAPause) {
-  const auto goes_soon = [](const MemberStatuses& statuses, ServerSet voters, ServerSet halted = {}) {
+  const auto goes_soon = [](const MemberStatuses& statuses, ServerSet voters) {
     SilentVoters rule;
-    rule.choose(statuses, voters, kFirstRollCall, halted);
-    return rule.choose(statuses, voters, kFirstRollCall + SilentVoters::kPatience, halted).has_value();
+    rule.choose(statuses, voters, kFirstRollCall);
+    return rule.choose(statuses, voters, kFirstRollCall + SilentVoters::kPatience).has_value();
   };
   MemberStatus stopping = writer();
   stopping.stopping = true;
   EXPECT_FALSE(goes_soon({writer(), writer(), {}}, 0b111));
-  EXPECT_TRUE(goes_soon({writer(), writer(), {}}, 0b111, 0b100));
   EXPECT_TRUE(goes_soon({writer(), writer(), MemberStatus()}, 0b111));
   EXPECT_TRUE(goes_soon({writer(), stopping, {}}, 0b111));
   EXPECT_TRUE(goes_soon({writer(), writer(), writer(), {}, {}}, 0b1111));
 }
 
-TEST(SilentVoters, OneOfThreeWhosePortIsClosedGoesAtTheNextRollCall) {
+TEST(SilentVoters, OneOfThreeGoesAtTheNextRollCallIfAnotherIsStopping) {
   SilentVoters rule;
-  const MemberStatuses statuses{writer(), writer(), {}};
-  EXPECT_FALSE(rule.choose(statuses, 0b111, kFirstRollCall, 0b100));
-  EXPECT_EQ(rule.choose(statuses, 0b111, kFirstRollCall + std::chrono::milliseconds(250), 0b100), 2);
+  MemberStatuses statuses{writer(), writer(), {}};
+  statuses[1]->stopping = true;
+  EXPECT_FALSE(rule.choose(statuses, 0b111, kFirstRollCall));
+  EXPECT_EQ(rule.choose(statuses, 0b111, kFirstRollCall + std::chrono::milliseconds(250)), 2);
 }
 
 TEST(SilentVoters, IncludeOneWhoseMemberHasStoppedButNoneWhoseMemberRuns) {

@@ -43,14 +43,31 @@ Duration patience_with(const std::optional<MemberStatus>& sponsor, bool promotin
   return promoting && (!sponsor || sponsor->phase == Phase::kVoting) ? kPromotionPatience : kSponsorPatience;
 }
 
-SupervisorCore::SupervisorCore(std::string name, const Promise& promised, bool follows_lists)
+SupervisorCore::SupervisorCore(std::string name, const Promise& promised, bool follows_lists,
+                               const Memory& remembered)
     : name_(std::move(name)),
       follows_lists_(follows_lists),
-      status_{.promise = promised, .description = "starting"} {}
+      status_{.promise = promised, .description = "starting"},
+      memory_(remembered) {}
+
+MemberStatus SupervisorCore::status() const {
+  MemberStatus status = status_;
+  if (memory_.generation != 0 && (runs_member(status) || is_disk_proved())) status.memory = memory_;
+  return status;
+}
+
+bool SupervisorCore::is_disk_proved() const {
+  if (status_.phase != Phase::kSurveyed || !status_.position) return false;
+  const LogPosition& at = *status_.position;
+  const Reach& least = memory_.reach;
+  const bool has_reached = at.term >= least.term && at.index >= least.index && at.head >= least.head;
+  return at.lineage == memory_.origin &&
+         (at.generation > memory_.generation || (at.generation == memory_.generation && has_reached));
+}
 
 Decision SupervisorCore::decide(MemberStatuses& statuses, Instant now) {
   KESTREL_ASSERT(status_.phase != Phase::kStarting && statuses.size() == status_.list.servers.size());
-  statuses[self_] = status_;
+  statuses[self_] = status();
   fill_in_excused(statuses, now);
   const std::string dispute = silence_other_lists(statuses);
   Decision decision = rule_.decide(statuses, now);
@@ -61,7 +78,7 @@ Decision SupervisorCore::decide(MemberStatuses& statuses, Instant now) {
   refused_ = std::ranges::any_of(statuses, refuses);
   dismissed_ = dismissed_ || std::ranges::any_of(statuses, dismisses);
   asks_through_others_ = decision.awaits_silent || std::ranges::any_of(statuses, was_passed_on);
-  quorum_gone_ = has_lost_quorum_for_good(status_.voters, statuses);
+  quorum_gone_ = has_lost_quorum_for_good(status_.voters, memory_.generation, statuses);
   check(decision, statuses);
   return decision;
 }
@@ -144,11 +161,21 @@ void SupervisorCore::note_room(std::uint64_t bytes, Instant now) {
   status_.room = failed_lately ? std::min(bytes, kRoomToStart) : bytes;
 }
 
-bool SupervisorCore::promise(std::uint64_t stop, const Promise& promise) {
+bool SupervisorCore::promise(std::uint64_t stop, const Promise& promise, std::string_view seeder) {
   if (status_.phase != Phase::kSurveyed || status_.stop != stop) return false;
   if (promise.generation <= status_.promise.generation) return false;
   status_.promise = {promise.generation, std::max(promise.founding, status_.promise.founding)};
+  trust(seeder, promise.generation);
+  ++status_.stop;  // Another seeder may have decided that it could do without this one.
   return true;
+}
+
+void SupervisorCore::trust(std::string_view server, Generation generation) {
+  const std::optional<std::size_t> place = status_.list.place_of(server);
+  for (std::size_t each = 0; each < memory_.trusted.size(); ++each) {
+    if (each == place.value_or(each))
+      memory_.trusted.at(each) = std::max(memory_.trusted.at(each), generation);
+  }
 }
 
 bool SupervisorCore::begin_seeding(Generation generation) {
@@ -179,7 +206,8 @@ void SupervisorCore::prepare_to_vote() {
   status_.promise.founding = 0;
 }
 
-void SupervisorCore::voting(const LogPosition& log, std::vector<Ancestor> history, std::uint32_t etcd_minor) {
+void SupervisorCore::voting(const LogPosition& log, std::uint64_t member, std::vector<Ancestor> history,
+                            std::uint32_t etcd_minor) {
   KESTREL_ASSERT(status_.phase == Phase::kStarting && status_.promise.founding == 0);
   status_.phase = Phase::kVoting;
   status_.lineage = log.lineage;
@@ -191,6 +219,27 @@ void SupervisorCore::voting(const LogPosition& log, std::vector<Ancestor> histor
   status_.etcd_minor = etcd_minor;
   voted_in_ = log.generation;
   quorum_gone_ = false;
+  memory_ = {.list = memory_.list,
+             .origin = log.lineage,
+             .generation = log.generation,
+             .reach = {log.term, log.index, log.head},
+             .member = member,
+             .trusted = memory_.trusted};
+  // No later one began, since this one runs.
+  for (Generation& each : memory_.trusted) each = std::min(each, log.generation);
+}
+
+void SupervisorCore::reached(const Reach& reach) {
+  const Reach& last = memory_.reach;
+  memory_.reach = {std::max(last.term, reach.term), std::max(last.index, reach.index),
+                   std::max(last.head, reach.head)};
+}
+
+void SupervisorCore::warn(const Warning& warning) {
+  if (warning.generation != memory_.generation || warning.reach.index <= memory_.warned_at) return;
+  reached(warning.reach);
+  memory_.leaving = warning.member;
+  memory_.warned_at = warning.reach.index;
 }
 
 void SupervisorCore::wrote(bool follows, const Voters& voters) {
@@ -222,6 +271,12 @@ void SupervisorCore::set_list(config::ServerList list, bool stored, std::uint64_
   KESTREL_ASSERT(status_.list.servers.empty() || list.revision > status_.list.revision);
   self_ = list.place_of(name_).value_or(0);  // One that is not listed decides nothing more.
   rule_ = DiskRule(list.names(), self_);
+  const std::uint64_t hash =
+      std::hash<std::string>()(fmt::format("{} {}", list.revision, fmt::join(list.names(), " ")));
+  // The places of the servers change. A disk that starts with another list may have lost the later one.
+  if (memory_.list != hash && status_.list.servers.empty()) memory_ = {};
+  if (memory_.list != hash) memory_.trusted.fill(std::ranges::max(memory_.trusted));
+  memory_.list = hash;
   status_.list = std::move(list);
   status_.list_stored = stored;
   status_.voters = {};

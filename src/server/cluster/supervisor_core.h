@@ -40,9 +40,12 @@ Duration patience_with(const std::optional<MemberStatus>& sponsor, bool promotin
 class SupervisorCore {
  public:
   /// `promised` is on the disk. Unless it `follows_lists`, its list of servers never changes.
-  SupervisorCore(std::string name, const Promise& promised, bool follows_lists);
+  SupervisorCore(std::string name, const Promise& promised, bool follows_lists,
+                 const Memory& remembered = {});
 
-  [[nodiscard]] const MemberStatus& status() const { return status_; }
+  [[nodiscard]] MemberStatus status() const;
+  /// Store it after each call, and before acting on that call's outcome.
+  [[nodiscard]] const Memory& memory() const { return memory_; }
 
   /// `statuses` are the others' answers. It completes them, and leaves those on which the decision rests.
   Decision decide(MemberStatuses& statuses, Instant now);
@@ -58,9 +61,9 @@ class SupervisorCore {
   /// No member runs. `stop` is drawn afresh.
   void stopped(const DiskMarks& marks, std::uint64_t stop, Instant now);
   void surveyed(Survey survey);
-  /// Agrees if it has been stopped ever since it reported `stop` and the number is new. Store the status's
-  /// promise before answering.
-  bool promise(std::uint64_t stop, const Promise& promise);
+  /// Agrees if it has been stopped and has promised nothing since it reported `stop`, and the number is new.
+  /// Store the status's promise before answering. An unknown `seeder` may be anybody.
+  bool promise(std::uint64_t stop, const Promise& promise, std::string_view seeder);
 
   /// Call once the decision's `promisers` have agreed. Refuses if another seeder has obtained a later
   /// promise.
@@ -68,12 +71,20 @@ class SupervisorCore {
   /// The seed has its log, so a failure from here until the log opens is this server's.
   void launch_seed() { seeds_ = true; }
   void begin_joining();
+  /// Call before asking for the removal of its old member.
+  void give_up_seat() { memory_.member = 0; }
   /// Whether a joiner may evict that learner, whose server has said this.
   bool is_abandoned(std::uint64_t learner, const std::optional<MemberStatus>& owner, Instant now);
   /// From here on its disk may hold acknowledged entries, so losing it is a loss. Store the status's promise
   /// before the member votes.
   void prepare_to_vote();
-  void voting(const LogPosition& log, std::vector<Ancestor> history, std::uint32_t etcd_minor);
+  void voting(const LogPosition& log, std::uint64_t member, std::vector<Ancestor> history,
+              std::uint32_t etcd_minor);
+  /// Its member has applied so much. Call before the server says that it holds a version.
+  void reached(const Reach& reach);
+  /// Call before asking for that server's promotion.
+  void sponsor(std::string_view joiner) { trust(joiner, memory_.generation); }
+  void warn(const Warning& warning);
 
   /// The outcome of a trial write. `voters` may be empty if it `follows`.
   void wrote(bool follows, const Voters& voters);
@@ -112,6 +123,8 @@ class SupervisorCore {
 
  private:
   void begin_start();
+  void trust(std::string_view server, Generation generation);
+  [[nodiscard]] bool is_disk_proved() const;
   void fill_in_excused(MemberStatuses& statuses, Instant now);
   std::string silence_other_lists(MemberStatuses& statuses) const;
   void check(const Decision& decision, const MemberStatuses& statuses) const;
@@ -119,7 +132,8 @@ class SupervisorCore {
   std::string name_;
   bool follows_lists_;
   std::size_t self_ = 0;
-  MemberStatus status_;
+  MemberStatus status_;  ///< Without its memory.
+  Memory memory_;
   DiskRule rule_{{}, 0};
   SilentVoters silent_voters_;
   config::ServerList heard_list_;

@@ -5,6 +5,8 @@
 namespace kestrel::cluster {
 namespace {
 
+constexpr std::uint64_t kMember = 70;
+
 class SupervisorCoreTest : public testing::Test {
  protected:
   SupervisorCoreTest() { core_.set_list({0, {{"a"}, {"b"}, {"c"}}}, true, 1); }
@@ -12,9 +14,19 @@ class SupervisorCoreTest : public testing::Test {
   void vote_in(Generation generation) {
     core_.begin_joining();
     core_.prepare_to_vote();
-    core_.voting({.generation = generation}, {}, 4);
+    core_.voting({.generation = generation}, kMember, {}, 4);
   }
   void stop() { core_.stopped({}, core_.status().stop + 1, Instant()); }
+
+  void crash(const config::ServerList& list = {0, {{"a"}, {"b"}, {"c"}}}) {
+    core_ = SupervisorCore("a", core_.status().promise, true, core_.memory());
+    core_.set_list(list, true, 1);
+  }
+  bool is_proved_by(const LogPosition& log) {
+    stop();
+    core_.surveyed({log});
+    return core_.status().memory.has_value();
+  }
 
   SupervisorCore core_{"a", {}, true};
 };
@@ -32,6 +44,47 @@ TEST_F(SupervisorCoreTest, IsUnbrokenOnlyWithTheLogThatThisProcessLastVotedWith)
   EXPECT_TRUE(is_unbroken_with(4));
   core_.begin_joining();
   EXPECT_FALSE(is_unbroken_with(4));
+}
+
+TEST_F(SupervisorCoreTest, ADiskIsProvedOnlyIfItHoldsAllThatIsRemembered) {
+  EXPECT_FALSE(is_proved_by({})) << "it has not voted since its reboot";
+  vote_in(4);
+  core_.reached({3, 50, 20});
+  core_.reached({});
+  crash();
+  EXPECT_TRUE(is_proved_by({0, 4, 3, 50, 20}));
+  EXPECT_TRUE(is_proved_by({0, 5, 1, 1, 20}));
+  for (const LogPosition& old :
+       {LogPosition{0, 3, 9, 99, 99}, LogPosition{0, 4, 2, 99, 99}, LogPosition{0, 4, 3, 49, 20},
+        LogPosition{0, 4, 3, 50, 19}, LogPosition{7, 4, 3, 50, 20}})
+    EXPECT_FALSE(is_proved_by(old));
+  crash({1, {{"a"}, {"b"}, {"c"}}});
+  EXPECT_FALSE(is_proved_by({0, 4, 3, 50, 20})) << "it remembers another list";
+}
+
+TEST_F(SupervisorCoreTest, AWarningStandsUntilALaterOneOfItsGeneration) {
+  vote_in(4);
+  core_.warn({4, {2, 30}, 71});
+  core_.warn({4, {2, 29}, 72});
+  core_.warn({3, {2, 99}, 73});
+  EXPECT_EQ(core_.memory().leaving, 71);
+  EXPECT_FALSE(is_proved_by({0, 4, 2, 29})) << "it may lack the removal before";
+}
+
+TEST_F(SupervisorCoreTest, RemembersWhomItHasTrustedAndThatItsSeatMayBeGone) {
+  using Trusted = decltype(Memory::trusted);
+  vote_in(4);
+  core_.sponsor("b");
+  ASSERT_TRUE(is_proved_by({0, 4}));
+  const std::uint64_t reported = core_.status().stop;
+  ASSERT_TRUE(core_.promise(reported, {5}, "c"));
+  EXPECT_FALSE(core_.promise(reported, {6}, "b")) << "b has not seen the promise to c";
+  EXPECT_EQ(core_.memory().trusted, (Trusted{0, 4, 5}));
+  ASSERT_TRUE(core_.promise(core_.status().stop, {6}, ""));
+  EXPECT_EQ(core_.memory().trusted, (Trusted{6, 6, 6, 6, 6}));
+  EXPECT_EQ(core_.memory().member, kMember);
+  core_.give_up_seat();
+  EXPECT_EQ(core_.memory().member, 0);
 }
 
 TEST_F(SupervisorCoreTest, AnExcuseEndsWithTheOutage) {

@@ -26,12 +26,14 @@ constexpr int kMostRequestBytes = kRestorePartBytes + 4096;
 
 class Service final : public supervision::Supervision::Service {
  public:
-  Service(const ClusterSettings& settings, OwnStatus& status, RestoreStaging& staging, ListKeeper& others)
+  Service(const ClusterSettings& settings, OwnStatus& status, RestoreStaging& staging, ListKeeper& others,
+          MemberRemoval& removal)
       : settings_(settings),
         self_(settings.members[settings.self]),
         status_(status),
         staging_(staging),
-        others_(others) {}
+        others_(others),
+        removal_(removal) {}
 
   Status Ask(ServerContext* context, const Request* request, supervision::MemberStatus* reply) override {
     return answer(*request, [&] {
@@ -42,6 +44,7 @@ class Service final : public supervision::Supervision::Service {
         return true;
       }
       status_.core()->hear_of(its_list);
+      status_.core()->warn({request->generation(), {request->term(), request->index()}, request->member()});
       MemberStatus status = status_.get();
       status.clogged = request->about_links() && status.writes && has_clogged_link(self_.etcd_peer_port);
       status.revoked = revoked;
@@ -53,7 +56,7 @@ class Service final : public supervision::Supervision::Service {
 
   Status Promise(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
     return answer(*request, [&] {
-      return status_.promise(request->stop(), {request->generation(), request->founding()},
+      return status_.promise(request->stop(), {request->generation(), request->founding()}, request->caller(),
                              request->may_forget());
     });
   }
@@ -196,8 +199,8 @@ class Service final : public supervision::Supervision::Service {
     return answer(*request, [&] {
       const std::shared_ptr<etcd_log::EtcdClient> member = status_.voter();
       const std::size_t majority = majority_of(status_.get().list.servers.size());
-      return member && status_.removal().remove(*member, request->member(),
-                                                request->for_good() ? majority : kFewestVoters);
+      return member && (request->for_good() ? removal_.dismiss(*member, request->member(), majority)
+                                            : removal_.remove(*member, request->member()));
     });
   }
 
@@ -218,9 +221,10 @@ class Service final : public supervision::Supervision::Service {
 
   Status PromoteMember(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
     return forward(*request, [&](etcd_log::EtcdClient& member) {
+      status_.core()->sponsor(request->caller());
       if (settle_fate(request->member(), Fate::kPromotion))
         return member.promote(request->member(), kMembershipTimeout);
-      status_.removal().remove(member, request->member());  // Or it would stay a learner for ever.
+      removal_.remove(member, request->member());  // Or it would stay a learner for ever.
       return false;
     });
   }
@@ -233,7 +237,7 @@ class Service final : public supervision::Supervision::Service {
       const auto learner = std::ranges::find(members.members(), request->member(), &etcd::Member::id);
       return learner != members.members().end() && learner->is_learner() &&
              (settle_fate(learner->id(), Fate::kEviction) || count_voters(members) > 1) &&
-             status_.removal().remove(member, learner->id());
+             removal_.remove(member, learner->id());
     });
   }
 
@@ -294,6 +298,7 @@ class Service final : public supervision::Supervision::Service {
   OwnStatus& status_;
   RestoreStaging& staging_;
   ListKeeper& others_;
+  MemberRemoval& removal_;
   std::mutex fates_mutex_;
   std::map<etcd_log::MemberId, Fate> fates_;
 };
@@ -301,8 +306,8 @@ class Service final : public supervision::Supervision::Service {
 }  // namespace
 
 SupervisorEndpoint::SupervisorEndpoint(const ClusterSettings& settings, OwnStatus& status,
-                                       RestoreStaging& staging, ListKeeper& others)
-    : service_(std::make_unique<Service>(settings, status, staging, others)) {
+                                       RestoreStaging& staging, ListKeeper& others, MemberRemoval& removal)
+    : service_(std::make_unique<Service>(settings, status, staging, others, removal)) {
   grpc::ServerBuilder builder;
   builder.SetResourceQuota(grpc::ResourceQuota().SetMaxThreads(kMostThreads));
   builder.SetMaxReceiveMessageSize(kMostRequestBytes);

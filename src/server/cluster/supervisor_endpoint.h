@@ -2,7 +2,7 @@
 #pragma once
 
 #include "server/cluster/cluster_settings.h"
-#include "server/cluster/list_keeper.h"
+#include "server/cluster/member_removal.h"
 #include "server/cluster/own_status.h"
 #include "server/cluster/restore_staging.h"
 #include "server/cluster/rpc_server.h"
@@ -14,7 +14,7 @@ class SupervisorEndpoint {
  public:
   /// Throws InputError if it cannot listen.
   SupervisorEndpoint(const ClusterSettings& settings, OwnStatus& status, RestoreStaging& staging,
-                     ListKeeper& others);
+                     ListKeeper& others, MemberRemoval& removal);
 
  private:
   std::unique_ptr<grpc::Service> service_;

@@ -42,6 +42,12 @@ void read_past(const supervision::MemberStatus& message, MemberStatus& status) {
   status.served_name = message.served_name();
   for (const auto& each : message.history())
     status.history.push_back({each.lineage(), each.version(), each.name()});
+  if (!message.has_memory()) return;
+  const auto& sent = message.memory();
+  Memory& memory = status.memory.emplace(
+      Memory{.generation = sent.generation(), .member = sent.member(), .leaving = sent.leaving()});
+  std::copy_n(sent.trusted().begin(), std::min<std::size_t>(sent.trusted_size(), memory.trusted.size()),
+              memory.trusted.begin());
 }
 
 void write_past(const MemberStatus& status, supervision::MemberStatus& message) {
@@ -52,6 +58,12 @@ void write_past(const MemberStatus& status, supervision::MemberStatus& message) 
   message.set_served_name(status.served_name);
   for (const Ancestor& each : status.history)
     write_landmark({{0, each.lineage}, each.last, each.name}, *message.add_history());
+  if (!status.memory) return;
+  auto& sent = *message.mutable_memory();
+  sent.set_generation(status.memory->generation);
+  sent.set_member(status.memory->member);
+  sent.set_leaving(status.memory->leaving);
+  sent.mutable_trusted()->Assign(status.memory->trusted.begin(), status.memory->trusted.end());
 }
 
 std::optional<MemberStatus> read_status(const supervision::MemberStatus& message) {
@@ -194,6 +206,8 @@ void SupervisorLinks::connect(const ClusterSettings& settings) {
     Link& link = links_.emplace_back();
     link.envelope.set_feed(settings.feed);
     link.envelope.set_addressee(member.name);
+    if (settings.self < settings.members.size())
+      link.envelope.set_caller(settings.members[settings.self].name);
     const std::string target = fmt::format("dns:///{}:{}", member.host, member.supervisor_port);
     link.channel = grpc::CreateCustomChannel(target, credentials, arguments);
     link.stub = std::make_unique<Stub>(link.channel);
@@ -236,26 +250,19 @@ MemberStatuses SupervisorLinks::ask_all(Duration timeout, bool about_links) {
   return statuses;
 }
 
-std::optional<MemberStatus> SupervisorLinks::ask(std::size_t server, Duration timeout, bool about_links) {
+std::optional<MemberStatus> SupervisorLinks::ask(std::size_t server, Duration timeout, bool about_links,
+                                                 const Warning& warning) {
   supervision::Request request = links_[server].envelope;
   request.set_about_links(about_links);
   request.set_list(announced_);
-  grpc::ClientContext context;
-  context.set_deadline(etcd_log::rpc_deadline(timeout));
-  supervision::MemberStatus message;
-  const grpc::Status outcome = links_[server].stub->Ask(&context, request, &message);
-  // gRPC has no code for a closed port. A supervisor refuses this call only when it hangs.
-  halted_.at(server) = outcome.error_code() == grpc::FAILED_PRECONDITION ||
-                       outcome.error_message().find("Connection refused") != std::string::npos;
-  if (outcome.ok()) return read_status(message);
+  request.set_generation(warning.generation);
+  request.set_term(warning.reach.term);
+  request.set_index(warning.reach.index);
+  request.set_member(warning.member);
+  if (const auto message = etcd_log::call(*links_[server].stub, &Stub::Ask, request, timeout))
+    return read_status(*message);
   etcd_log::reconnect_now(*links_[server].channel);
   return std::nullopt;
-}
-
-ServerSet SupervisorLinks::halted() const {
-  ServerSet servers;
-  for (std::size_t server = 0; server < links_.size(); ++server) servers[server] = halted_.at(server);
-  return servers;
 }
 
 bool SupervisorLinks::obtain_promise(std::size_t server, const MemberStatus& reported,

@@ -1,3 +1,4 @@
+#include "server/cluster/memory_file.h"
 #include "server/cluster/roster.h"
 #include "server/cluster/stored_log.h"
 #include "server/cluster/test_cluster.h"
@@ -23,6 +24,70 @@ TEST_P(EverySize, AllCrashAtOnceAndLoseNothing) {
     for (std::size_t server = 0; server < cluster.size(); ++server) cluster.expect_entries(server, 1, last);
   }
   EXPECT_EQ(cluster.log(kA).write_marker(kTestPatience).value().lineage, TestCluster::kLineage);
+}
+
+TEST_P(EverySize, AMajorityThatIsBackFromCrashesGoesOnAgainAndAgain) {
+  TestCluster cluster(GetParam());
+  ASSERT_NO_FATAL_FAILURE(cluster.create());
+  for (const Version last : {10, 20}) {
+    cluster.append(kA, last - 9, last);
+    cluster.crash_all();
+    for (std::size_t server = 0; server < majority_of(cluster.size()); ++server) cluster.start(server);
+    cluster.expect_entries(kA, 1, last);
+  }
+}
+
+// The copy is of the same member, and lacks only what that has applied since.
+TEST(Supervisor, ACopyThatLacksOneAppliedVersionIsNotProved) {
+  TestCluster cluster(3);
+  ASSERT_NO_FATAL_FAILURE(cluster.create());
+  cluster.signal_member(kC, SIGSTOP);
+  cluster.append(kB, 1, 5);
+  cluster.signal_member(kB, SIGSTOP);
+  cluster.save_disk(kB);
+  cluster.signal_member(kB, SIGCONT);
+  cluster.append(kB, 6, 6);
+  cluster.crash_all();
+  cluster.roll_back_disk(kB);
+  cluster.start(kB);
+  cluster.start(kC);
+  EXPECT_TRUE(cluster.says(kB, "waiting for a to answer"));
+  EXPECT_FALSE(cluster.log(kB).write_marker(4 * kShortWait));
+  cluster.start(kA);
+  cluster.expect_entries(kC, 1, 6);
+}
+
+TEST(Supervisor, RemembersEachVersionBeforeItIsDeliveredAndEachRemovalBeforeItIsMade) {
+  TestCluster cluster(3);
+  ASSERT_NO_FATAL_FAILURE(cluster.create());
+  const auto memory_of = [&](std::size_t server) {
+    const std::filesystem::path file = cluster.settings(server).memory_file;
+    copy_file(file, file.string() + ".copy", std::filesystem::copy_options::overwrite_existing);
+    return MemoryFile(file.string() + ".copy").get();
+  };
+  Recorder follower(cluster.log(kB), 0);
+  for (Version version = 1; version <= 5; ++version) {
+    cluster.append(kA, version, version);
+    EXPECT_EQ(memory_of(kA).reach.head, version);
+    ASSERT_TRUE(follower.reaches(version));
+    EXPECT_EQ(memory_of(kB).reach.head, version);
+  }
+  EXPECT_GT(memory_of(kB).reach.term, 0);
+  cluster.crash(kC);
+  ASSERT_TRUE(
+      eventually([&] { return Roster(cluster.settings(kA)).remove_voter("c") != Removal::kUnconfirmed; }));
+  for (const std::size_t server : {kA, kB}) EXPECT_EQ(memory_of(server).leaving, memory_of(kC).member);
+}
+
+TEST(MemoryFile, KeepsNothingInAFolderThatOthersMayWrite) {
+  const os::ScratchFolder folder("/dev/shm");
+  const auto outlasts = [&] {
+    MemoryFile(folder.path() / "a").set({.generation = 4});
+    return MemoryFile(folder.path() / "a").get().generation == 4;
+  };
+  EXPECT_TRUE(outlasts());
+  permissions(folder.path(), std::filesystem::perms::all);
+  EXPECT_FALSE(outlasts());
 }
 
 TEST(Supervisor, EmptyFoldersStartNoLog) {
@@ -124,7 +189,7 @@ TEST(Supervisor, TwoGoOnWithoutTheThirdOnlyOnTheOperatorsWord) {
   Roster running(cluster.settings(kA));
   EXPECT_THROW(running.go_on_without("c"), InputError);
   cluster.crash(kC);
-  cluster.crash(kB);
+  cluster.reboot(kB);
   cluster.start(kB);
   ASSERT_TRUE(cluster.says(kA, "waiting for c to answer"));
   EXPECT_TRUE(eventually([&] {
@@ -165,6 +230,7 @@ TEST(Supervisor, FourOfFiveGoOnThoughAllHaveRestarted) {
   ASSERT_NO_FATAL_FAILURE(cluster.create());
   cluster.append(kA, 1, 10);
   cluster.crash_all();
+  for (std::size_t server = 0; server < cluster.size(); ++server) cluster.reboot(server);
   for (std::size_t server = 1; server < cluster.size(); ++server) cluster.start(server);
   cluster.expect_entries(kB, 1, 10);
 }

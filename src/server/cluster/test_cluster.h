@@ -118,6 +118,7 @@ class TestCluster {
     settings.self = server;
     settings.folder = folder(server);
     settings.discard_folder = folder(server) / "discarded";
+    settings.memory_file = memory_.path() / std::to_string(server);
     return settings;
   }
 
@@ -128,6 +129,10 @@ class TestCluster {
   void crash(std::size_t server) {
     signal_member(server, SIGKILL);
     stop(server);
+  }
+  void reboot(std::size_t server) {
+    crash(server);
+    remove(settings(server).memory_file);
   }
   void crash_all() {
     for (std::size_t server = 0; server < size(); ++server) signal_member(server, SIGKILL);
@@ -205,6 +210,7 @@ class TestCluster {
   }
 
   os::ScratchFolder root_;
+  os::ScratchFolder memory_{"/dev/shm"};
   ClusterSettings base_{.feed = 42};
   std::vector<std::unique_ptr<Supervisor>> supervisors_;
 };

@@ -111,7 +111,10 @@ std::optional<etcd::TxnResponse> EtcdClient::commit(const etcd::TxnRequest& requ
     race.send(pairs_, request, left);
     ++copies;
     if (large || race.sent() > kPromptCopies) interval *= 2;
-    if (auto response = race.await(std::min(interval, left))) return response;
+    if (auto response = race.await(std::min(interval, left))) {
+      note_term(response->header());
+      return response;
+    }
     if (race.all_ended()) break;
   }
   return std::nullopt;
@@ -146,7 +149,15 @@ void EtcdClient::write_fillers(std::size_t count, Duration timeout) {
 }
 
 std::optional<etcd::TxnResponse> EtcdClient::transact(const etcd::TxnRequest& request, Duration timeout) {
-  return call(pairs_, &etcd::KV::Stub::Txn, request, timeout);
+  auto response = call(pairs_, &etcd::KV::Stub::Txn, request, timeout);
+  if (response) note_term(response->header());
+  return response;
+}
+
+void EtcdClient::note_term(const etcd::ResponseHeader& header) {
+  for (std::uint64_t last = term_;
+       last < header.term() && !term_.compare_exchange_weak(last, header.term());) {
+  }
 }
 
 std::optional<etcd::TxnResponse> EtcdClient::read_in_turn(const etcd::TxnRequest& request, Duration timeout) {

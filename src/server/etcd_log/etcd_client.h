@@ -52,11 +52,16 @@ class EtcdClient {
 
   etcd::Watch::Stub& watches() { return watches_; }
 
+  /// The latest raft term in an answer to a transaction, or in one of a watch that it has been shown.
+  [[nodiscard]] std::uint64_t term() const { return term_; }
+  void note_term(const etcd::ResponseHeader& header);
+
   /// How long its disk makes a commit take. Each is given a few times that on top of its timeout.
   void expect_commits_to_take(Duration usual) { usual_commit_ = usual; }
 
  private:
   std::atomic<Duration> usual_commit_{};
+  std::atomic<std::uint64_t> term_ = 0;
   os::Descriptor folder_;
   std::shared_ptr<grpc::Channel> channel_;
   etcd::KV::Stub pairs_;

@@ -51,14 +51,15 @@ void LogFollower::watch(EtcdClient& member, const std::stop_token& stop) {
       continue;
     }
     misses = 0;
+    member.note_term(news->header());
     // A watch first answers without events, so nothing is taken from a new member before it has been read.
     bool understood = !moved_ && !news->events().empty();
-    for (const auto& event : news->events()) understood = hear(event.pair()) && understood;
+    for (const auto& event : news->events()) understood = hear(member, event.pair()) && understood;
     if (!understood) catch_up(member, stop);
   }
 }
 
-bool LogFollower::hear(const etcd::KeyValue& news) {
+bool LogFollower::hear(const EtcdClient& member, const etcd::KeyValue& news) {
   const std::optional<Version> next = wanted();
   if (!next) return true;
   if (news.key() == kPulseKey) {
@@ -68,7 +69,7 @@ bool LogFollower::hear(const etcd::KeyValue& news) {
   if (news.key() != entry_key(*next)) return news.key() < entry_key(*next);
   const std::optional<Bytes> entry = join_entry(*next, news.value(), {});
   const std::scoped_lock lock(mutex_);
-  return entry && EntryLabel::read(news.value()).epoch <= told_epoch_ && deliver(*next, *entry);
+  return entry && EntryLabel::read(news.value()).epoch <= told_epoch_ && deliver(member, *next, *entry);
 }
 
 std::size_t LogFollower::catch_up(EtcdClient& member, const std::stop_token& stop) {
@@ -84,7 +85,7 @@ std::size_t LogFollower::catch_up(EtcdClient& member, const std::stop_token& sto
     Version version = *next;
     for (; version < end && version > state.trimmed && version <= state.head.version; ++version) {
       const std::optional<Bytes> entry = fetch_entry(member, version, pairs);
-      if (!entry || !deliver(version, *entry)) return delivered;
+      if (!entry || !deliver(member, version, *entry)) return delivered;
       ++delivered;
     }
     if (version == end) continue;
@@ -99,10 +100,11 @@ std::optional<Version> LogFollower::wanted() {
   return listener_ != nullptr ? std::optional(applied_ + 1) : std::nullopt;
 }
 
-bool LogFollower::deliver(Version version, ByteView entry) {
+bool LogFollower::deliver(const EtcdClient& member, Version version, ByteView entry) {
   const std::scoped_lock lock(mutex_);
   if (wanted() != version) return false;
   applied_ = version;
+  slot_.note_applied(member.term(), version);
   listener_->on_entry(version, entry);
   return true;
 }

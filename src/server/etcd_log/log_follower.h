@@ -19,11 +19,11 @@ class LogFollower {
   void run(const std::stop_token& stop);
   void watch(EtcdClient& member, const std::stop_token& stop);
   /// Gives false for news that only a read can make sense of.
-  bool hear(const etcd::KeyValue& news);
+  bool hear(const EtcdClient& member, const etcd::KeyValue& news);
   /// Gives the number of entries delivered.
   std::size_t catch_up(EtcdClient& member, const std::stop_token& stop);
   std::optional<Version> wanted();
-  bool deliver(Version version, ByteView entry);
+  bool deliver(const EtcdClient& member, Version version, ByteView entry);
   /// Stops following if the log has begun again, as after a restore.
   bool keeps_lineage(const LogHead& head);
   void conclude(Version next, const LogState& state);

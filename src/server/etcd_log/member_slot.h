@@ -12,6 +12,13 @@ namespace kestrel::etcd_log {
 
 class MemberSlot {
  public:
+  /// Is told raft's term and a version that the member has applied, before the server learns of that version.
+  using NoteApplied = std::function<void(std::uint64_t term, Version version)>;
+
+  explicit MemberSlot(NoteApplied note) : note_applied(std::move(note)) {}
+
+  const NoteApplied note_applied;
+
   void set(std::shared_ptr<EtcdClient> member) {
     const std::scoped_lock lock(mutex_);
     member_ = std::move(member);

@@ -5,6 +5,7 @@
 #include "base/os/clock.h"
 #include "base/os/file.h"
 #include "base/record/text.h"
+#include "server/cluster/memory_file.h"
 #include "server/cluster/supervisor.h"
 #include "server/node/background_tasks.h"
 #include "server/node/engine.h"
@@ -52,6 +53,7 @@ cluster::ClusterSettings supervisor_settings(const settings::ServerConfig& confi
   if (!config.only_site_left) settings.list_file = config.server_list_file();
   settings.list_changed = [&config](const config::ServerList& list) { config.directory->set(list); };
   settings.certificates_file = config.certificates_file();
+  settings.memory_file = cluster::memory_file_of(config.feed, config.self().name);
   settings.discard_folder = uplink::discard_folder(config);
   settings.heard_file = uplink::highest_air_file(config);
   settings.staging_file = checkpoint::staged_path(config.checkpoint_folder());

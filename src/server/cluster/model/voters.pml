@@ -10,6 +10,9 @@
  * need keep the write only if the best log has fewer than three voters, and nothing later was promised. The rest
  * looks like a power cut that spoils one disk.
  *
+ * With MEMORY, any server that has voted may still remember that, and the disk of one may then be a copy that has all
+ * which it remembers. That copy counts as the one old disk until its server votes again.
+ *
  * A story has STEPS entries or seeds, and a last seed. It begins with all SERVERS voting, or with REPLACED a
  * bare majority. With CHANGES, so many servers are added or removed on the way, and with SHRINKING only
  * removed. A server hears of a new list
@@ -43,6 +46,14 @@
  *   VOTER_TWO_SILENT two may be silent
  *   VOTER_AND_LOSS   logs may be missing too
  *   VOTER_PROMISED   a later generation may have been promised
+ * These change the rule by which a majority that remembers does without the rest:
+ *   MEMORY_BLIND     a disk need not hold what its server remembers
+ *   MEMORY_OF_ANY    they need not be voters, nor include all voters
+ *   MEMORY_PENDING   a promotion counts before it is known to be committed
+ *   MEMORY_UNWARNED  a voter is removed without a warning
+ *   MEMORY_KEEPS_SEAT  a server that has its own member removed still counts as a voter
+ *   MEMORY_ANY_SEEDER  they may have promised a later generation to one of the rest
+ *   MEMORY_UNSPONSORED a seeder does not note whom it promotes
  * These change the rules for lists:
  *   LIST_UNSTORED    a change does not wait until a majority have stored the last one
  *   LIST_UNPROMISED  a server may promise or join under a list that it has not stored
@@ -107,9 +118,22 @@ byte twins = ALL - 3; /* Servers that have been treated exactly as the one befor
 byte names[CHANGES + 1] = ALL; /* By revision. */
 byte latest, kept[5], copied_revision;
 
+#ifdef MEMORY
+typedef Trust { byte given[5] } /* The last generation that it promised to each server, or in which it promoted that one. */
+Trust trust[5];
+byte remembers = ALL, seated = ALL;
+byte warned[5];       /* Those that were told of that server's removal. */
+byte least = 32;      /* The rank that server 0 remembers of its disk. */
+bit recent;           /* The old disk is a copy that has reached it. */
+byte proved, other;
+#define SCRATCH proved = 0; other = 0;
+#else
+#define SCRATCH
+#endif
+
 /* Scratch, and zero between steps. */
 byte each, one, reached, silent, absent, lost, best, last, revision;
-#define CLEAR revision = 0; each = 0; one = 0; reached = 0; silent = 0; absent = 0; lost = 0; best = 0; last = 0
+#define CLEAR SCRATCH revision = 0; each = 0; one = 0; reached = 0; silent = 0; absent = 0; lost = 0; best = 0; last = 0
 
 inline copy(from, to) {
   to.generation = from.generation; to.index = from.index; to.voters = from.voters; to.earlier = from.earlier;
@@ -161,12 +185,55 @@ inline write() {
 #else
   saved = acknowledged && CHANGES == 0 && COUNT(reached) > MINORITY
 #endif
+#ifdef MEMORY
+  /* A server remembers only what it has applied, and the others may be enough. */
+  if :: HAS(reached, 0) && (CHANGES > 0 || COUNT(reached) <= MINORITY + 1) -> least = RANK(leader) :: else fi
+#endif
 }
+
+#ifdef MEMORY
+/* It may have rebooted before. */
+inline take_seat(server) {
+  remembers = remembers | BIT(server); seated = seated | BIT(server); warned[server] = 0;
+  for (other : 0 .. MACHINES - 1) { warned[other] = warned[other] & ~BIT(server); trust[server].given[other] = 0 }
+  if
+  :: server == 0 -> least = RANK(leader); rolled_back = rolled_back && !recent; recent = 0
+  :: else
+  fi
+}
+
+inline forget(set) {
+  skip;
+  d_step {
+    remembers = remembers & ~(set);
+    EACH { if :: HAS(set, each) -> for (other : 0 .. MACHINES - 1) { trust[each].given[other] = 0 } :: else fi }
+    skip
+  }
+}
+#else
+#define forget(set) skip
+#endif
 
 /* Its own supervisor asks, or the operator, or the leader that finds it silent. */
 inline remove() {
   choose_one(leader.voters);
   last = leader.voters;
+#ifdef MEMORY
+  if
+#ifdef MEMORY_KEEPS_SEAT
+  :: skip
+#else
+  :: seated = seated & ~one
+#endif
+#ifdef MEMORY_UNWARNED
+  :: skip
+#else
+  :: choose(other, last, COUNT(last) / 2 + 1);
+     if :: !IS_QUORUM(other, last) -> steps = STEPS + 1 :: else fi;
+     d_step { EACH { if :: HAS(one, each) -> warned[each] = other :: else fi }; skip }
+#endif
+  fi;
+#endif
   leader.voters = last & ~one; leader.earlier = last; leader.pending = 1;
   append(last, last)
 }
@@ -207,8 +274,26 @@ inline join() {
   last = (leader.voters & ~KNOW_BETTER -> LIST & ~KNOW_BETTER & ~leader.voters : 0);
   choose_one(last);
   EACH { if :: HAS(one, each) -> copy(leader, disk[each]); KEEP(each) :: else fi }
+#if defined(MEMORY) && !defined(MEMORY_UNSPONSORED)
+  skip;
+  d_step {
+    EACH {
+      for (other : 0 .. MACHINES - 1) {
+        if :: leader.voters == BIT(each) && one == BIT(other) -> trust[each].given[other] = leader.generation :: else fi
+      }
+    }
+    skip
+  };
+#endif
   leader.earlier = leader.voters; leader.voters = leader.voters | one; leader.pending = 1;
   append(leader.voters, leader.earlier);
+#ifdef MEMORY
+  d_step {
+    seated = seated & ~one;
+    EACH { if :: HAS(one & reached, each) && !ended -> take_seat(each) :: else fi }
+    skip
+  };
+#endif
   missed = missed & ~one;
   opened = opened || (!ended && COUNT(leader.voters) > MINORITY);
   unbroken = unbroken | one
@@ -308,7 +393,41 @@ inline join() {
 #else
 #define TWO_HAVE_RUN_ON false
 #endif
-#define CAN_SPARE (UNLISTED == 0 && (ALL_VOTERS_ANSWER || ONE_VOTER_IS_SPARE || TWO_HAVE_RUN_ON))
+#ifdef MEMORY
+#define OUTSIDER(a, b, from) (!HAS(proved, b) && trust[a].given[b] >= from)
+#define TRUSTS(a, from) (HAS(proved, a) && \
+  (OUTSIDER(a, 0, from) || OUTSIDER(a, 1, from) || OUTSIDER(a, 2, from) || OUTSIDER(a, 3, from) || OUTSIDER(a, 4, from)))
+#define TRUSTED_SINCE(from) (TRUSTS(0, from) || TRUSTS(1, from) || TRUSTS(2, from) || TRUSTS(3, from) || TRUSTS(4, from))
+#define STAYS(server) ((disk[server].generation == disk[best].generation && (warned[server] & proved) == 0) << server)
+#ifdef MEMORY_PENDING
+#define SURE_VOTERS disk[best].voters
+#else
+#define SURE_VOTERS (disk[best].voters & (disk[best].pending -> disk[best].earlier : 31))
+#endif
+#ifdef MEMORY_OF_ANY
+#define STILL_VOTE true
+#else
+#define STILL_VOTE (COUNT(proved & seated & SURE_VOTERS & (STAYS(0) | STAYS(1) | STAYS(2) | STAYS(3) | STAYS(4))) > MINORITY)
+#endif
+#ifdef MEMORY_ANY_SEEDER
+#define NO_OTHER_SEEDER true
+#else
+#define NO_OTHER_SEEDER (!TRUSTED_SINCE(disk[best].generation + 1))
+#endif
+#define NO_OTHER_VOTER (((disk[best].voters | disk[best].earlier) & ~proved) == 0 && !TRUSTED_SINCE(disk[best].generation))
+#define MOST_ARE_PROVED (COUNT(proved) > MINORITY)
+#define REMEMBERED (UNLISTED == 0 && MOST_ARE_PROVED && ((STILL_VOTE && NO_OTHER_SEEDER) || NO_OTHER_VOTER))
+#else
+#define MOST_ARE_PROVED false
+#define REMEMBERED false
+#endif
+#define CAN_SPARE (UNLISTED == 0 && (ALL_VOTERS_ANSWER || ONE_VOTER_IS_SPARE || TWO_HAVE_RUN_ON || REMEMBERED))
+
+#ifdef MEMORY_BLIND
+#define IS_RECENT true
+#else
+#define IS_RECENT (RANK(copied) >= least)
+#endif
 
 #ifdef LIST_HALF_LOST
 #define MOST_LOST MINORITY
@@ -342,6 +461,7 @@ inline strike() {
      choose(lost, LIST & ~silent & ~1, MINORITY);
      d_step { EACH { if :: HAS(lost, each) -> erase(disk[each]); promised[each] = 0 :: else fi }; skip };
      copy(copied, disk[0]); promised[0] = copied_promise; unbroken = unbroken & ~lost & ~1;
+     forget(lost | !IS_RECENT);
      /* Nothing but a saved write need outlast that. */
      missed = ALL; acknowledged = saved; leader.generation = 0; ended = 1; steps = STEPS + 1
 #else
@@ -354,13 +474,22 @@ inline strike() {
 #else
      choose(lost, LIST & ~silent, MINORITY);
 #endif
-     missed = missed | lost; unbroken = unbroken & ~lost;
+     missed = missed | lost; unbroken = unbroken & ~lost; forget(lost);
      d_step { EACH { if :: HAS(lost, each) -> erase(disk[each]); promised[each] = 0; kept[each] = 0 :: else fi }; skip }
   :: !rolled_back && copied_promise != 0 && missed == 0 ->
      copy(copied, disk[0]); promised[0] = copied_promise; kept[0] = copied_revision;
-     rolled_back = 1; unbroken = unbroken & ~1
+     rolled_back = 1; unbroken = unbroken & ~1; forget(1)
+#ifdef MEMORY
+  :: !rolled_back && copied_promise != 0 && missed == 0 && HAS(remembers, 0) && IS_RECENT && copied_revision == kept[0] ->
+     copy(copied, disk[0]); promised[0] = copied_promise;
+     rolled_back = 1; recent = 1; unbroken = unbroken & ~1
+#endif
   :: rolled_back
-  fi
+  fi;
+#ifdef MEMORY
+  /* The others have rebooted, or might have. */
+  choose(proved, remembers & LIST & ~silent & ~absent, 5)
+#endif
 }
 
 inline survey() {
@@ -391,6 +520,13 @@ inline choose_equal() {
 
 inline seed() {
   if :: disk[best].generation > last -> last = disk[best].generation :: else fi;
+#ifdef MEMORY
+  EACH {
+    for (other : 0 .. MACHINES - 1) {
+      if :: HAS(proved, each) && trust[each].given[other] > last -> last = trust[each].given[other] :: else fi
+    }
+  }
+#endif
   assert(disk[best].written || !acknowledged);
   assert(last >= leader.generation);
   assert(ended || !IS_QUORUM(silent | ~LIST, leader.voters));
@@ -404,6 +540,10 @@ inline seed() {
   leader.generation = last + 1; leader.index = 0; leader.voters = BIT(best); leader.earlier = BIT(best);
   leader.pending = 0;
   copy(leader, disk[best]);
+#ifdef MEMORY
+  EACH { if :: !HAS(silent | absent | ~LIST, each) -> trust[each].given[best] = last + 1 :: else fi }
+  take_seat(best);
+#endif
 #ifndef TWO_GONE
   unbroken = unbroken & (silent | ~LIST);
 #endif
@@ -419,6 +559,10 @@ inline finish() {
        for (each : 0 .. CHANGES) { names[each] = ALL }
        erase(leader); erase(copied);
        copied_promise = 0; opened = 0; ended = 0; acknowledged = 0; saved = 0; rolled_back = 0; missed = 0; twins = 0;
+#ifdef MEMORY
+       EACH { warned[each] = 0; for (other : 0 .. MACHINES - 1) { trust[each].given[other] = 0 } }
+       remembers = 0; seated = 0; least = 0; recent = 0;
+#endif
        unbroken = 0; latest = 0; copied_revision = 0
     :: else
     fi;
@@ -444,8 +588,8 @@ inline restart() {
      :: COUNT(lost | UNLISTED) >= 2 && TWO_HELD_MORE -> assert(CHANGES > 0 || disk[best].voters != ALL); steps = STEPS + 1
 #ifdef EMPTY_AND_OLD
      /* The other searches go on here, as an operator may. */
-     :: SERVERS > 3 && lost != 0 && COUNT(lost | silent) >= 2 && RESTS_ON_ONE_DISK -> steps = STEPS + 1
-     :: SERVERS == 3 && lost != 0 && RESTS_ON_LAST_VOTER -> steps = STEPS + 1
+     :: SERVERS > 3 && lost != 0 && COUNT(lost | silent) >= 2 && RESTS_ON_ONE_DISK && !MOST_ARE_PROVED -> steps = STEPS + 1
+     :: SERVERS == 3 && lost != 0 && RESTS_ON_LAST_VOTER && !MOST_ARE_PROVED -> steps = STEPS + 1
      /* No rule can tell, so the story is not judged. */
      :: SERVERS == 3 && lost != 0 && (disk[best].voters == ALL || last > disk[best].generation) -> steps = STEPS + 1
 #endif
@@ -461,6 +605,9 @@ active proctype cluster() {
     leader.index = 1; leader.voters = BIT(MINORITY + 1) - 1; leader.earlier = leader.voters;
     twins = twins & ~BIT(MINORITY + 1);
     EACH { if :: each <= MINORITY -> copy(leader, disk[each]) :: else fi }
+#ifdef MEMORY
+    least = RANK(leader);
+#endif
     each = 0
   }
 #endif
