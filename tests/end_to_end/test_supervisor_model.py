@@ -44,6 +44,9 @@ def search(folder, model, *macros):
         "voters.pml SERVERS=3 STEPS=2 CHANGES=1",
         "voters.pml SERVERS=4 STEPS=2 CHANGES=1 SHRINKING",
         "voters.pml STEPS=1 CHANGES=2 SHRINKING",
+        "voters.pml MEMORY SERVERS=3 STEPS=3",
+        "voters.pml MEMORY SERVERS=3 STEPS=3 EMPTY_AND_OLD",
+        "voters.pml MEMORY STEPS=1",
     ],
 )
 def test_no_story_loses_a_write_or_gets_stuck(tmp_path, model):
@@ -88,6 +91,12 @@ def test_each_part_of_the_rule_is_needed(tmp_path, flaw, failures):
         ("REMOVE_TO_ONE SERVERS=3 STEPS=3 REPLACED", "acknowledged"),
         ("TRUST_THREE STEPS=1 EMPTY_AND_OLD", "acknowledged"),
         ("TRUST_LAST_VOTER SERVERS=3 STEPS=2 REPLACED EMPTY_AND_OLD", "acknowledged"),
+        ("MEMORY MEMORY_BLIND SERVERS=3 STEPS=3", "leader.generation"),
+        ("MEMORY MEMORY_OF_ANY SERVERS=3 STEPS=3", "leader.generation"),
+        ("MEMORY MEMORY_UNWARNED SERVERS=3 STEPS=3", "leader.generation"),
+        ("MEMORY MEMORY_KEEPS_SEAT SERVERS=3 STEPS=3", "leader.generation"),
+        ("MEMORY MEMORY_ANY_SEEDER SERVERS=3 STEPS=3", "leader.voters"),
+        ("MEMORY MEMORY_UNSPONSORED SERVERS=3 STEPS=3", "leader.generation"),
         ("VOTER_OF_THREE STEPS=2 REPLACED", "acknowledged"),
         ("VOTER_OF_NEW_FOUR STEPS=3 REPLACED", "acknowledged"),
         ("VOTER_TWO_SILENT STEPS=2", "leader.generation"),

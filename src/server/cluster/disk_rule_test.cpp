@@ -369,9 +369,6 @@ TEST(DiskRule, NoProvedServerCountsThatMayHaveLeftTheVoters) {
   MemberStatus warned = proved(1);
   warned.memory->leaving = 2;
   EXPECT_EQ(at_once({warned, proved(2), kSilent}).action, kWait);
-  MemberStatus promoting = proved(1, among(0b111, 0b010));
-  promoting.voters.pending = true;
-  EXPECT_EQ(at_once({promoting, proved(2), kSilent}).action, kWait);
   MemberStatus outrun = proved(1);
   outrun.traces.held = {0, 1};
   EXPECT_EQ(at_once({outrun, proved(2), kSilent}).action, kWait) << "b has run on another machine";

@@ -49,7 +49,6 @@
  * These change the rule by which a majority that remembers does without the rest:
  *   MEMORY_BLIND     a disk need not hold what its server remembers
  *   MEMORY_OF_ANY    they need not be voters, nor include all voters
- *   MEMORY_PENDING   a promotion counts before it is known to be committed
  *   MEMORY_UNWARNED  a voter is removed without a warning
  *   MEMORY_KEEPS_SEAT  a server that has its own member removed still counts as a voter
  *   MEMORY_ANY_SEEDER  they may have promised a later generation to one of the rest
@@ -399,15 +398,10 @@ inline join() {
   (OUTSIDER(a, 0, from) || OUTSIDER(a, 1, from) || OUTSIDER(a, 2, from) || OUTSIDER(a, 3, from) || OUTSIDER(a, 4, from)))
 #define TRUSTED_SINCE(from) (TRUSTS(0, from) || TRUSTS(1, from) || TRUSTS(2, from) || TRUSTS(3, from) || TRUSTS(4, from))
 #define STAYS(server) ((disk[server].generation == disk[best].generation && (warned[server] & proved) == 0) << server)
-#ifdef MEMORY_PENDING
-#define SURE_VOTERS disk[best].voters
-#else
-#define SURE_VOTERS (disk[best].voters & (disk[best].pending -> disk[best].earlier : 31))
-#endif
 #ifdef MEMORY_OF_ANY
 #define STILL_VOTE true
 #else
-#define STILL_VOTE (COUNT(proved & seated & SURE_VOTERS & (STAYS(0) | STAYS(1) | STAYS(2) | STAYS(3) | STAYS(4))) > MINORITY)
+#define STILL_VOTE (COUNT(proved & seated & disk[best].voters & (STAYS(0) | STAYS(1) | STAYS(2) | STAYS(3) | STAYS(4))) > MINORITY)
 #endif
 #ifdef MEMORY_ANY_SEEDER
 #define NO_OTHER_SEEDER true
