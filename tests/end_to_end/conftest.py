@@ -192,9 +192,8 @@ def _feed_maker(tmp_path_factory):
         yield make
     finally:
         for feed in feeds:
-            feed.kill()
+            feed.lose_power()
             for server in feed.servers:
-                server.lose_power()
                 shutil.rmtree(server.data, ignore_errors=True)  # etcd takes 128 MB however little it holds.
         for server in (server for feed in feeds for server in feed.servers if server.log.exists()):
             print(f"--- {server.log}\n{server.log.read_text(errors='replace')[-4000:]}")

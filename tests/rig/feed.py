@@ -152,3 +152,8 @@ class Feed:
     def kill(self) -> None:
         for server in self.servers:
             server.kill()
+
+    def lose_power(self) -> None:
+        self.kill()
+        for server in self.servers:
+            server.lose_power()

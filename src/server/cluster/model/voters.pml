@@ -227,8 +227,8 @@ inline remove() {
 #ifdef MEMORY_UNWARNED
   :: skip
 #else
-  :: choose(other, last, COUNT(last) / 2 + 1);
-     if :: !IS_QUORUM(other, last) -> steps = STEPS + 1 :: else fi;
+  :: choose(other, last & ~one, (COUNT(last) + 1) / 2);
+     if :: 2 * COUNT(other) < COUNT(last) -> steps = STEPS + 1 :: else fi;
      d_step { EACH { if :: HAS(one, each) -> warned[each] = other :: else fi }; skip }
 #endif
   fi;

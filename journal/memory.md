@@ -1,0 +1,66 @@
+# A memory that outlasts a server's process
+
+**Problem.** A crashed process was distrusted as much as a disk that had been put back from a copy. So three servers waited for an operator if one crashed, another crashed
+5 s later and the first returned, though every disk was sound. Nothing on a disk can show that the disk is current. The evidence has to be somewhere else.
+
+## What is remembered
+
+Each server keeps 112 bytes in `/dev/shm/kestrel-UID/FEED-NAME`, which a crash or an upgrade leaves and a reboot takes away. Each change is one `pwrite`, made before anybody can rely on it.
+
+| Part | Why |
+|---|---|
+| The origin and generation in which it last voted | A majority that has these has seen every generation that saved a write. |
+| Raft's term and index, and the last version that it applied | A write is saved only once a majority have applied it. The term is there since a copy can have as many versions from a leader that was deposed. |
+| Its member, until it asks for that one's removal | It counts as a voter only until then. |
+| The member whose removal the leader has announced | See below. |
+| For each server, the last generation that it promised to that one, or in which it asked for that one's promotion | It shows whether a silent server can have begun anything. |
+
+A disk that holds all of it is **proved**. A missing memory proves nothing, so the earlier rule then applies. So does a memory of another list of servers, or one in a folder that is not the user's alone, or is not in memory.
+
+## The rule
+
+A majority of the servers with proved disks may seed without the rest in two cases.
+
+1. They all still vote in the best log's generation, and have promised no later one to any of the rest.
+2. That generation's voters are all among them, and they have trusted none of the rest with it. This is a seed that failed, and it may be tried again any number of times.
+
+They also need no operator beside empty disks. A promise now changes the stop that it names. Otherwise two seeders, which may now choose different numbers, could both have been promised on one report.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Let any proved majority seed, and remove no silent voter | The study built it. With one server under repair, any reboot of another needs an operator, and for five the model fails. |
+| Take the memory for exact, as the study's prototype did | The model loses a generation in three steps (`MEMORY_UNWARNED`). A copy can have every version that its server applied, and lack the removal of c that it had only acknowledged. Then a and c go on, and later b goes on with a's old disk. |
+| Have the leader warn half of the voters before it removes a voter | Chosen. It costs one round of calls. At first it asked for a quorum besides the one that leaves, so a fourth server could not be removed beside a crash, which a test on real servers showed. |
+| Note in the log which voters each server remembers | Not built. The same set of voters can come twice, and five servers would need a second mechanism. |
+| Know a copy by its inodes and times | Not built. A file system that is rolled back keeps them. |
+| Let a seed be tried again though its seeder is silent | Not built. That seeder may still run, and a server that has rebooted with an old disk would join it. Refusing such joiners trades one stop for another. |
+| Keep the file in systemd's runtime folder | Not built. A run by hand would keep no memory, and leave the service's out of date. |
+
+## The trade
+
+A voter of three whose process had ended used to be removed within a second, after which the other two bore a reboot. The model does not allow both: once c is removed, a and c must not go on, since a and b may (`SPARE_FOR_SURVIVOR`).
+So c now keeps its vote for 30 s, as a paused one always has. Within that time the feed bears any crashes, but waits if another server reboots or loses its disk. After it, the reverse holds. Crashes come in runs, since one bug meets every server, and a crashed process is back within seconds.
+A server that is stopped with SIGTERM first has a silent voter removed, so a planned reboot needs no operator. Five servers still remove a silent voter after 3 s, since three voters bear a further loss without any gap.
+
+## What the checks found
+
+The simulation's new stories crash any number of processes, bring back only a majority, crash those again as they start, and demand a write within 5 s. Each of three faults showed there first.
+
+| Stories of 1,000 that waited | Cause |
+|---|---|
+| Not counted | A server gave up its seat when it began to join, though its sponsor had already lost its quorum. It now does so just before it asks for the removal. |
+| 279 | The member that still ran spent three probes of 1.5 s on finding that no quorum was left. It now stops once the others' memories allow a seed. |
+| 3 | A joiner that awaited its promotion showed no memory, so its sponsor held on for 15 s. |
+| 0, and none of 20,000 | |
+
+The stormy stories now also spoil disks at a crash, and put back the oldest copy that the memory allows. 10,000 of three servers and 10,000 of five lost nothing.
+A first draft counted no promotion that was pending in the best log. The model passed without that, since a server takes its seat only once it has applied its promotion, so the clause went.
+
+SEARCHES
+
+## What it cannot do
+
+A snapshot of a virtual machine with its memory defeats it, as it defeated the process's own memory. So does a run of release 0.6.0, which keeps none, followed by a copy from just before that run.
+A copy that is proved may lack a version which was committed but not saved. A silent server that had applied it then says "two histories" when it returns, and its disk must be emptied.
