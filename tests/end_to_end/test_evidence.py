@@ -524,7 +524,6 @@ def test_no_write_is_acknowledged_that_is_lost_beyond_the_last_relay(make_feed, 
                 pytest.fail("no terminal can get this write")
 
 
-@known_fault("only a relay's answers tell which channels it leaves out")
 def test_a_dead_relay_stops_only_its_own_channel_after_a_restart(make_feed):
     feed = make_feed(*CHANNELS, start=False)
     set_air(feed, f'destinations = ["{NEAR}", "{FAR}"]')
@@ -534,5 +533,4 @@ def test_a_dead_relay_stops_only_its_own_channel_after_a_restart(make_feed):
         feed.servers[0].stop()
         feed.servers[0].start()
         assert refuses(feed, f'add "{FAR}" to the list `optional`', "K0100")
-        if not any(write(feed) or time.sleep(0.5) for _ in range(20)):
-            pytest.fail("a channel that it never carried is refused")
+        assert any(write(feed) or time.sleep(0.5) for _ in range(20)), "a channel that it never carried"

@@ -44,6 +44,7 @@ struct Reach {
   ChannelSet partly_served;            ///< Some destination that must carry these does not.
   std::string objection;               ///< Why the witnesses let nothing be published, if they do.
   std::multimap<std::string, wire::FurtherRelays> further;  ///< The most that each relay is known to feed.
+  std::multimap<std::string, ChannelSet> left_out;          ///< By each relay, as far as is known.
 
   /// Whether another server's destination might make up for one at which this server fails.
   [[nodiscard]] bool lacks(const std::string& address) const {
@@ -68,22 +69,30 @@ inline constexpr std::array kAddressListsOfReach{&Reach::failing,   &Reach::work
                                                  &Reach::repeating, &Reach::lossy,   &Reach::resting,
                                                  &Reach::witnessed, &Reach::needed};
 
-inline void write_further_relays(Writer& out,
-                                 const std::multimap<std::string, wire::FurtherRelays>& further) {
-  out.varint(further.size());
-  for (const auto& [address, relays] : further) {
+/// What the relays have said of themselves, which servers keep for the time when one does not answer.
+inline void write_relays(Writer& out, const Reach& reach) {
+  out.varint(reach.further.size());
+  for (const auto& [address, relays] : reach.further) {
     out.text(address);
     relays.write(out);
   }
+  out.varint(reach.left_out.size());
+  for (const auto& [address, channels] : reach.left_out) {
+    out.text(address);
+    out.varint(channels.bits());
+  }
 }
 
-inline std::multimap<std::string, wire::FurtherRelays> read_further_relays(Reader& in) {
-  std::multimap<std::string, wire::FurtherRelays> further;
+inline void read_relays(Reader& in, Reach& reach) {
   for (auto left = in.bounded(in.remaining()); left > 0; --left) {
     const std::string address(in.text());
-    further.emplace(address, wire::FurtherRelays::read(in));
+    reach.further.emplace(address, wire::FurtherRelays::read(in));
   }
-  return further;
+  // The file of release 0.6.0 ends here.
+  for (auto left = in.done() ? 0 : in.bounded(in.remaining()); left > 0; --left) {
+    const std::string address(in.text());
+    reach.left_out.emplace(address, ChannelSet::from_bits(in.bounded<std::uint16_t>()));
+  }
 }
 
 inline void write_reach(Writer& out, const Reach& reach) {
@@ -109,7 +118,7 @@ inline void write_reach(Writer& out, const Reach& reach) {
   out.varint(reach.unserved.bits());
   out.varint(reach.partly_served.bits());
   out.text(reach.objection);
-  write_further_relays(out, reach.further);
+  write_relays(out, reach);
 }
 
 inline Reach read_reach(Reader& in) {
@@ -133,7 +142,7 @@ inline Reach read_reach(Reader& in) {
   reach.unserved = channels();
   reach.partly_served = channels();
   reach.objection = in.text();
-  reach.further = read_further_relays(in);
+  read_relays(in, reach);
   return reach;
 }
 

@@ -44,7 +44,7 @@ class DestinationHealth {
   void review(const failover::Reach& all, Instant now);
   void sent_bytes(std::uint64_t bytes) { air_taken_ += bytes; }
   void compare_with_others(bool lossy, bool repeating) { answers_.compare_with_others(lossy, repeating); }
-  void remember(wire::FurtherRelays known) { answers_.remember(known); }
+  void remember(const auto& known) { answers_.remember(known); }
   /// An answer outdates every ICMP error.
   void answered(wire::RelayAnswer answer, Instant now, bool keeps_losing = false);
   /// An earlier probe has left this machine.

@@ -184,9 +184,14 @@ void Destinations::review(const failover::Reach& all, Instant now) {
         destination.unrepeated.keeps_losing() || (are_several && destination.unrepeated.keeps_fading());
     if (const auto answer = std::exchange(destination.answer, std::nullopt))
       health.answered(*answer, now, keeps_losing);
-    for (const auto& [address, known] : all.further) {
-      if (address == destination.address) health.remember(known);
-    }
+    const auto remember = [&](const auto& by_address) {
+      for (const auto& [address, known] : by_address) {
+        if (address == destination.address) health.remember(known);
+      }
+    };
+    remember(all.further);
+    // Something else that does not answer may have taken the relay's place.
+    if (health.answers().expected()) remember(all.left_out);
     if (names(all.resting, destination)) {
       if (!health.has_error(now)) destination.cause = "a router refuses another server on this host";
       health.failed(DestinationHealth::Error::kUnreachable, now);
@@ -335,6 +340,8 @@ DestinationsStatus Destinations::status(Instant now) const {
     if (destination.health.answers().was_lossy(now)) status.reach.lossy.push_back(destination.address);
     if (const wire::FurtherRelays further = destination.health.answers().further(); further.answered > 0)
       status.reach.further.emplace(destination.address, further);
+    if (destination.health.answers().knows_what_is_left_out())
+      status.reach.left_out.emplace(destination.address, destination.health.answers().left_out());
     if (destination.health.proven(now)) status.reach.proven.push_back(destination.address);
   }
   for (const Destination& destination : destinations_) {

@@ -19,6 +19,7 @@ constexpr int kMostUnansweredInProof = 3;
 void RelayAnswers::answered(wire::RelayAnswer answer, std::uint64_t sent, Instant now, bool keeps_losing) {
   const std::uint64_t repeated = answer.repeated;
   ever_ = true;
+  left_out_ = answer.left_out;
   const bool has_restarted = repeated < std::exchange(last_, answer).repeated;
   remember(std::exchange(further_, answer.further));
   if (silent() || has_restarted) compared_.reset();

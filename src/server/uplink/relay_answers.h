@@ -33,13 +33,18 @@ class RelayAnswers {
   [[nodiscard]] ChannelSet channels() const {
     return has_forgotten_a_relay() ? ChannelSet() : last_.channels;
   }
-  [[nodiscard]] ChannelSet left_out() const { return last_.left_out; }
+  [[nodiscard]] ChannelSet left_out() const { return left_out_.value_or(ChannelSet()); }
+  [[nodiscard]] bool knows_what_is_left_out() const { return left_out_.has_value(); }
   [[nodiscard]] wire::FurtherRelays further() const { return further_; }
   /// It has restarted, and takes a further relay that is silent for something that cannot answer.
   [[nodiscard]] bool has_forgotten_a_relay() const { return last_.further.answered < further_.answered; }
   /// Takes what it has said before, to this server or another.
   void remember(wire::FurtherRelays known) {
     if (known.outputs == further_.outputs) further_.answered = std::max(further_.answered, known.answered);
+  }
+  /// Likewise until it answers. Its channels may have changed, so it is needed for all that it ever carried.
+  void remember(ChannelSet left_out) {
+    if (!ever_) left_out_ = left_out_.value_or(left_out) & left_out;
   }
   [[nodiscard]] bool silent() const { return unanswered_ == kMostUnanswered; }
   /// It has lately repeated too little of what was sent.
@@ -73,6 +78,7 @@ class RelayAnswers {
   bool ever_ = false;
   wire::RelayAnswer last_;
   wire::FurtherRelays further_;
+  std::optional<ChannelSet> left_out_;
   int unanswered_ = 0;
   std::optional<Instant> steady_since_;
   std::optional<Counts> compared_;

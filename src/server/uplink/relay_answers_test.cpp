@@ -130,10 +130,20 @@ TEST_F(ARelay, CarriesNothingAfterARestartUntilItsFurtherRelaysHaveAnswered) {
   EXPECT_FALSE(answers.channels().empty());
 }
 
+TEST_F(ARelay, ThatHasYetToAnswerIsNeededForEveryChannelThatAnyServerKnowsItToHaveCarried) {
+  EXPECT_TRUE(answers.left_out().empty());
+  answers.remember(ChannelSet::from_bits(0b011));
+  answers.remember(ChannelSet::from_bits(0b110));
+  EXPECT_EQ(answers.left_out(), ChannelSet::from_bits(0b010));
+  answers.answered({.left_out = ChannelSet::from_bits(0b100)}, 0, now);
+  answers.remember(ChannelSet::from_bits(0b011));
+  EXPECT_EQ(answers.left_out(), ChannelSet::from_bits(0b100));
+}
+
 TEST_F(ARelay, WithOtherOutputsNeedsNoAnswerFromTheOldOnes) {
   answers.answered({.further = {7, 2}}, 0, now);
   answers.answered({.further = {8, 0}}, 0, now);
-  answers.remember({7, 2});
+  answers.remember(wire::FurtherRelays{7, 2});
   EXPECT_FALSE(answers.channels().empty());
 }
 

@@ -41,17 +41,18 @@ std::vector<std::string> addresses_of(std::span<const config::HostPort> destinat
   return addresses;
 }
 
-/// As Destinations::review takes it.
+/// As Destinations::review takes it. `all` is what this server knew at its start.
 failover::Reach pooled_reach(const settings::ServerConfig& config, std::span<const peers::Heartbeat> others,
-                             std::vector<failover::WitnessReport> told_here) {
-  const auto append = [](auto& all, const auto& more) { all.insert(all.end(), more.begin(), more.end()); };
-  failover::Reach all{.reports = std::move(told_here)};
+                             failover::Reach all, std::vector<failover::WitnessReport> told_here) {
+  const auto append = [](auto& list, const auto& more) { list.insert(list.end(), more.begin(), more.end()); };
+  all.reports = std::move(told_here);
   for (const peers::Heartbeat& peer : others) {
     append(all.repeating, peer.reach.repeating);
     append(all.lossy, peer.reach.lossy);
     append(all.witnessed, peer.reach.witnessed);
     append(all.reports, peer.reach.reports);
     all.further.insert(peer.reach.further.begin(), peer.reach.further.end());
+    all.left_out.insert(peer.reach.left_out.begin(), peer.reach.left_out.end());
     if (peer.reach.resting.empty()) continue;
     for (const settings::ServerAddress& server : config.current_servers()) {
       if (server.name == peer.name && server.host == config.self().host)
@@ -125,8 +126,7 @@ void SendingThread::run(const std::stop_token& stop) {
 void SendingThread::review(bool sending, Instant now) {
   const auto live = peers_.live(now);
   std::vector<failover::WitnessReport> told_here = hooks_.ask_witnesses();
-  failover::Reach all = pooled_reach(config_, live, told_here);
-  all.further.insert(known_relays_.at_start().begin(), known_relays_.at_start().end());
+  const failover::Reach all = pooled_reach(config_, live, known_relays_.at_start(), told_here);
   destinations_.review(all, now);
   whole_feed_.review(all);
   if (!sending) {

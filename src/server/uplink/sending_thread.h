@@ -31,7 +31,7 @@ class SendingThread {
   void reload(const settings::AirConfig& air);
   [[nodiscard]] DestinationsStatus status() const;
   /// For one other thread, which may wait for the disk.
-  void save_known_relays(peers::FoldedLog& warnings) { known_relays_.save(status().reach.further, warnings); }
+  void save_known_relays(peers::FoldedLog& warnings) { known_relays_.save(status().reach, warnings); }
 
  private:
   void run(const std::stop_token& stop);
