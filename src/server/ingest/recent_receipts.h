@@ -12,6 +12,7 @@ class RecentReceipts {
     std::uint64_t batches = 0;
     std::uint64_t refused = 0;
     std::string reason;  ///< Of the latest refusal.
+    Instant refused_at;  ///< Likewise.
   };
 
   void add(const publishers::Receipt& receipt) {
@@ -21,11 +22,12 @@ class RecentReceipts {
       if (receipt.status != publishers::Receipt::Status::kTryAgain) continue;
       ++tally->refused;
       tally->reason = receipt.reason;
+      tally->refused_at = advanced_;
     }
   }
 
   void advance(Instant now) {
-    measure_pace(now);
+    measure_pace(advanced_ = now);
     if (now - turned_ < std::chrono::seconds(5)) return;
     longer_ = std::exchange(shorter_, {});
     turned_ = now;
@@ -55,6 +57,7 @@ class RecentReceipts {
   Tally longer_;
   Tally shorter_;
   Instant turned_;
+  Instant advanced_;
 };
 
 }  // namespace kestrel::ingest

@@ -142,22 +142,24 @@ Json publishing_json(const NodeContext& node, const resp::RespCounters& counters
     return forwarder.receipts.at(static_cast<std::size_t>(status));
   };
   const ingest::RecentReceipts::Tally& lately = forwarder.recent.tally();
-  return {{"connections", counters.connections},
-          {"refused_connections", counters.refused_connections},
-          {"failed_logins", counters.failed_logins},
-          {"unanswered", forwarder.unanswered},
-          {"writes", node.access.writes()},
-          {"lately",
-           {{"batches", lately.batches},
-            {"refused", lately.refused},
-            {"reason", lately.reason},
-            {"wait_s", seconds(counters.longest_wait)},
-            {"held_back_s", seconds(counters.longest_holdup)}}},
-          {"batches",
-           {{"acknowledged", count(publishers::Receipt::Status::kAcknowledged)},
-            {"try_again", count(publishers::Receipt::Status::kTryAgain)},
-            {"rejected", count(publishers::Receipt::Status::kRejected)},
-            {"unknown", count(publishers::Receipt::Status::kUnknown)}}}};
+  return {
+      {"connections", counters.connections},
+      {"refused_connections", counters.refused_connections},
+      {"failed_logins", counters.failed_logins},
+      {"unanswered", forwarder.unanswered},
+      {"writes", node.access.writes()},
+      {"lately",
+       {{"batches", lately.batches},
+        {"refused", lately.refused},
+        {"reason", lately.reason},
+        {"refused_ago_s", lately.refused > 0 ? Json(seconds(os::local_now() - lately.refused_at)) : Json()},
+        {"wait_s", seconds(counters.longest_wait)},
+        {"held_back_s", seconds(counters.longest_holdup)}}},
+      {"batches",
+       {{"acknowledged", count(publishers::Receipt::Status::kAcknowledged)},
+        {"try_again", count(publishers::Receipt::Status::kTryAgain)},
+        {"rejected", count(publishers::Receipt::Status::kRejected)},
+        {"unknown", count(publishers::Receipt::Status::kUnknown)}}}};
 }
 
 Json uplink_json(NodeContext& node, const failover::NodeStatus& status) {

@@ -10,6 +10,7 @@
 #include "base/record/limits.h"
 #include "base/record/text.h"
 #include "server/peers/peer_calls.h"
+#include "server/sequencer/timing.h"
 
 namespace kestrel::status {
 namespace {
@@ -24,7 +25,7 @@ std::string text_at(const Report& report, const char* name) { return report.at(n
 
 void check_air(const Report* broadcaster, Problems& problems) {
   if (broadcaster == nullptr) {
-    problems.emplace_back("No server is broadcasting, so publishing is refused.");
+    problems.emplace_back("No server is broadcasting, so writes are held, and refused if that lasts.");
   } else if (broadcaster->at("on_air") == false) {
     problems.emplace_back("No monitor hears the air.");
   } else if (std::ranges::none_of(broadcaster->at("air").at("disks"),
@@ -43,12 +44,39 @@ void check_each_channel(const Report* broadcaster, Problems& problems) {
   }
 }
 
+/// A publisher that sends each batch again has it refused more often than this, while the cause lasts.
+constexpr Duration kRefusalLasts = sequencer::kQueueWaitLimit + std::chrono::milliseconds(500);
+
+/// The shares of the latest batches that were refused, for each reason that `lasts` or for each that does
+/// not.
+Problems refused_shares(const std::vector<Report>& reports, bool lasts) {
+  double batches = 0;
+  std::map<std::string, std::pair<double, bool>> refused;
+  for (const Report& report : reports) {
+    if (!answers(report)) continue;
+    const Report& lately = report.at("publishing").at("lately");
+    batches += lately.at("batches").get<double>();
+    if (lately.at("refused") == 0) continue;
+    auto& [count, is_recent] = refused[text_at(lately, "reason")];
+    count += lately.at("refused").get<double>();
+    is_recent = is_recent || lately.value("refused_ago_s", 0.0) < seconds(kRefusalLasts);
+  }
+  Problems shares;
+  for (const auto& [reason, each] : refused) {
+    if (each.second == lasts)
+      shares.push_back(fmt::format("{:.0f}% of the latest batches were refused, because {}.",
+                                   std::ceil(100 * each.first / batches), reason));
+  }
+  return shares;
+}
+
 void check_refusals(const std::vector<Report>& reports, Problems& problems) {
   for (const Report& report : reports) {
     const std::string reason = report.value("refusing", "");
     if (!reason.empty())
       problems.push_back(fmt::format("Publishing is refused by {}: {}.", text_at(report, "name"), reason));
   }
+  std::ranges::move(refused_shares(reports, true), std::back_inserter(problems));
 }
 
 void check_destinations(const std::vector<Report>& reports, const Report* broadcaster, Problems& problems) {
@@ -213,22 +241,15 @@ void check_links(const std::vector<Report>& reports, Problems& problems) {
 
 /// What an operator should know of a feed that may yet be healthy.
 Problems cautions_of(const std::vector<Report>& reports) {
-  double batches = 0;
   double wait = 0;
   double held_back = 0;
-  std::map<std::string, double> refused;
   for (const Report& report : reports) {
     if (!answers(report)) continue;
     const Report& lately = report.at("publishing").at("lately");
     wait = std::max(wait, lately.value("wait_s", 0.0));
     held_back = std::max(held_back, lately.value("held_back_s", 0.0));
-    batches += lately.at("batches").get<double>();
-    if (lately.at("refused") > 0) refused[text_at(lately, "reason")] += lately.at("refused").get<double>();
   }
-  Problems cautions;
-  for (const auto& [reason, count] : refused)
-    cautions.push_back(fmt::format("{:.0f}% of the latest batches were refused, because {}.",
-                                   std::ceil(100 * count / batches), reason));
+  Problems cautions = refused_shares(reports, false);
   constexpr double kNotableSeconds = 2;
   if (wait >= kNotableSeconds)
     cautions.push_back(

@@ -2,8 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "expected_failure.h"
-
 namespace kestrel::status {
 namespace {
 
@@ -76,14 +74,17 @@ TEST_F(FeedHealth, NamesALoadOnceItHasStopped) {
   EXPECT_THAT(problems(), ElementsAre(testing::HasSubstr("'day.csv@1' has stopped partway")));
 }
 
-TEST_F(FeedHealth, CautionsOnEveryServerWhileAnyRefusesBatches) {
+TEST_F(FeedHealth, IsBadWhileAnyServerRefusesBatchesAndCautionsAfterwards) {
   EXPECT_THAT(feed_status(reports_)["cautions"], IsEmpty());
-  reports_[2]["publishing"]["lately"] = {{"batches", 300}, {"refused", 275}, {"reason", "the air is full"}};
-  const Report feed = feed_status(reports_);
-  const Report wanted = Report::array({"55% of the latest batches were refused, because the air is full."});
-  EXPECT_EQ(feed["cautions"], wanted);
-  for (const Report& server : feed["servers"]) EXPECT_EQ(server["cautions"], wanted);
+  Report& lately = reports_[2]["publishing"]["lately"];
+  lately = {{"batches", 300}, {"refused", 275}, {"reason", "the air is full"}, {"refused_ago_s", 1.0}};
+  const std::string share = "55% of the latest batches were refused, because the air is full.";
+  EXPECT_THAT(problems(), ElementsAre(share));
+  lately["refused_ago_s"] = 6.0;
   EXPECT_THAT(problems(), IsEmpty());
+  const Report feed = feed_status(reports_);
+  EXPECT_EQ(feed["cautions"], Report::array({share}));
+  for (const Report& server : feed["servers"]) EXPECT_EQ(server["cautions"], feed["cautions"]);
 }
 
 TEST_F(FeedHealth, IsBadUntilPagesAir) {
@@ -133,7 +134,8 @@ TEST_F(FeedHealth, NeedsABroadcasterThatIsHeard) {
   reports_[0]["on_air"] = false;
   EXPECT_THAT(problems(), ElementsAre("No monitor hears the air."));
   reports_[0]["broadcaster"] = nullptr;
-  EXPECT_THAT(problems(), ElementsAre("No server is broadcasting, so publishing is refused."));
+  EXPECT_THAT(problems(),
+              ElementsAre("No server is broadcasting, so writes are held, and refused if that lasts."));
 }
 
 TEST_F(FeedHealth, BlamesFeedTimeOnlyWhenAMajorityOfClocksAreFarFromIt) {
@@ -176,7 +178,7 @@ TEST_F(FeedHealth, CautionsWhileWritesQueueThoughNoneIsRefused) {
 TEST_F(FeedHealth, IsBadWhileEveryBatchIsRefused) {
   for (Report& report : reports_)
     report["publishing"]["lately"] = {{"batches", 100}, {"refused", 100}, {"reason", "the air is full"}};
-  expect_failure("called healthy", [&] { EXPECT_FALSE(problems().empty()) << "it is called healthy"; });
+  EXPECT_THAT(problems(), ElementsAre(testing::HasSubstr("100% of the latest batches were refused")));
 }
 
 }  // namespace

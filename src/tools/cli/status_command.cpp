@@ -71,8 +71,7 @@ void print_feed(const Json& feed) {
   if (feed["broadcaster"].is_null()) fmt::print("\n");
   for (const Json& problem : feed["problems"]) fmt::print("{}\n", problem.get<std::string>());
   for (const Json& caution : feed["cautions"]) fmt::print("{}\n", caution.get<std::string>());
-  const char* well = feed["cautions"].empty() ? "healthy" : "healthy, but is refusing writes";
-  fmt::print("The feed is {}.\n", feed["healthy"] == true ? well : "NOT healthy");
+  fmt::print("The feed is {}.\n", feed["healthy"] == true ? "healthy" : "NOT healthy");
 }
 
 struct Status {
