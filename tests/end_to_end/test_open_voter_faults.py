@@ -1,40 +1,18 @@
 """Open faults of the voters and the sites, as strict expected failures."""
 
 import os
-import re
 import shutil
 import signal
 import subprocess
-from pathlib import Path
 
 import pytest
 
 from harness import KESTREL, kestrel, wait_until
 from publisher_rig import TWO_PUBLISHERS
-from rig.sites import joined_sites
-from server_rig import etcd_of, members
+from server_rig import members
 from test_hung_disk import hung_syncs
 from test_known_faults import known_fault
 from test_seats import write_list
-
-
-@known_fault("a member keeps the election timeout with which it started")
-def test_a_server_allows_for_a_distant_one_that_was_off_when_it_started(quiet_disk, make_feed):
-    with joined_sites("2,1", "280") as sites:
-        feed = make_feed(*sites.create_options(), servers=3, start=False, place=quiet_disk)
-        restarted, near, far = feed.servers
-        sites.start(*feed.servers)
-        feed.wait_until_healthy()
-        far.stop()
-        wait_until(lambda: members(near)["members"][2]["seat"] == "none", "its removal")
-        restarted.kill()
-        sites.start(restarted)
-        wait_until(lambda: restarted.status().get("ready"), "its return")
-        sites.start(far)
-        feed.wait_until_healthy()
-        options = Path(f"/proc/{etcd_of(restarted)}/cmdline").read_text()
-        if int(re.search(r"--election-timeout=(\d+)", options)[1]) < 280:
-            pytest.fail("no answer of the distant server could keep it in the lead")
 
 
 @known_fault("only a running log shows that the publishers have not changed")

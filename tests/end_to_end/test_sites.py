@@ -4,13 +4,14 @@ import contextlib
 import re
 import shutil
 import time
+from pathlib import Path
 
 import pytest
 import redis
 
 from harness import kestrel, wait_until
 from rig.sites import joined_sites
-from server_rig import Publisher, members
+from server_rig import Publisher, edit_settings, etcd_of, members
 from test_real_disks_and_links import etcd_leader, slow_disk
 
 
@@ -198,3 +199,21 @@ def test_the_only_server_that_reaches_both_others_can_restart(make_sites):
 def test_sites_that_are_all_far_apart_come_on_air(make_sites):
     feed = make_sites("1,1,1", "280,280,280").feed
     wait_until(lambda: feed.broadcaster().status()["on_air"], "the air")
+
+
+def test_a_server_allows_for_a_distant_one_that_was_off_when_it_started(quiet_disk, make_feed):
+    with joined_sites("2,1", "280") as sites:
+        feed = make_feed(*sites.create_options(), servers=3, start=False, place=quiet_disk)
+        restarted, _, far = feed.servers
+        for server in feed.servers:
+            edit_settings(server, r"^name =", "round_trip_ms = 280\nname =")
+        sites.start(*feed.servers)
+        feed.wait_until_healthy()
+        far.stop()
+        restarted.stop()
+        sites.start(restarted)
+        wait_until(lambda: restarted.status().get("ready"), "its return")
+        sites.start(far)
+        feed.wait_until_healthy()
+        options = Path(f"/proc/{etcd_of(restarted)}/cmdline").read_text()
+        assert int(re.search(r"--election-timeout=(\d+)", options)[1]) > 280

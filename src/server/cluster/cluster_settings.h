@@ -23,12 +23,13 @@ struct ClusterSettings {
   std::vector<config::ServerAddress> members;  ///< In the same order on every server.
   std::uint64_t revision = 0;                  ///< Of that list.
   std::size_t self = 0;                        ///< This server's place among them.
-  std::string listen_host;                     ///< Empty listens on this server's own host.
-  std::filesystem::path folder;                ///< For the log alone.
-  std::filesystem::path discard_folder;        ///< For what a restore discards.
-  std::filesystem::path heard_file;    ///< Goes with the discards, since it says what terminals follow.
-  std::filesystem::path staging_file;  ///< For the checkpoint that a restore sends.
-  std::filesystem::path list_file;     ///< For later lists of servers. Without it, the list never changes.
+  Duration round_trip{};                 ///< As declared. It allows for any longer one that it measures.
+  std::string listen_host;               ///< Empty listens on this server's own host.
+  std::filesystem::path folder;          ///< For the log alone.
+  std::filesystem::path discard_folder;  ///< For what a restore discards.
+  std::filesystem::path heard_file;      ///< Goes with the discards, since it says what terminals follow.
+  std::filesystem::path staging_file;    ///< For the checkpoint that a restore sends.
+  std::filesystem::path list_file;       ///< For later lists of servers. Without it, the list never changes.
   std::filesystem::path certificates_file;
   std::filesystem::path memory_file;  ///< Without it, every start is like one after a reboot.
   /// Is told each later list that has this server.

@@ -40,7 +40,7 @@ void write_certificates(const std::filesystem::path& folder, const PeerCertifica
 
 /// A new leader steps down unless a quorum answers within this. The supervisor has just called the others.
 Duration election_timeout(const ClusterSettings& settings) {
-  Duration farthest{};
+  Duration farthest = settings.round_trip;
   for (const config::ServerAddress& server : settings.members)
     farthest = std::max(farthest, longest_round_trip(server.supervisor_port));
   return std::clamp<Duration>(2 * farthest, std::chrono::milliseconds(200), std::chrono::seconds(2));

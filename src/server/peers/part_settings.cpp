@@ -22,6 +22,7 @@ cluster::ClusterSettings cluster_settings_of(const settings::ServerConfig& confi
           .members = config.servers,
           .revision = config.servers_revision,
           .self = static_cast<std::size_t>(&config.self() - config.servers.data()),
+          .round_trip = config.round_trip,
           .listen_host = config.listen_host,
           .folder = config.log_folder(),
           .certificates = certificates_of(config),

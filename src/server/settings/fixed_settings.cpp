@@ -27,6 +27,7 @@ FixedSettings fixed_settings_of(const ServerConfig& config) {
       {"data_folder", config.data_folder},
       {"peer_key_file", with_contents(config.peer_key_file)},
       {"checkpoint_interval_s", std::to_string(config.checkpoint_interval.count())},
+      {"round_trip_ms", std::to_string(config.round_trip.count())},
       {"air.group", air.multicast ? air.multicast->address.to_string() : ""},
       {"air.interface", air.multicast ? air.multicast->interface : ""},
       {"air.channel_step", std::to_string(air.line_of(kRestChannel).channel_step)},

@@ -230,6 +230,7 @@ ServerConfig read_shared_settings(const config::SettingsTable& root) {
   if (root.has("checkpoint_interval_s")) {
     config.checkpoint_interval = std::chrono::seconds(root.integer("checkpoint_interval_s", 1, 3600));
   }
+  config.round_trip = std::chrono::milliseconds(root.integer("round_trip_ms", 0, 1000, 0));
   config.servers_revision = root.integer("servers_revision", 0, INT32_MAX, 0);
   config.servers = read_servers(root, config.servers_revision > 0);
   config.air = read_air(root.table("air"));
@@ -240,8 +241,8 @@ ServerConfig read_shared_settings(const config::SettingsTable& root) {
 ServerConfig read_server_config(const config::SettingsTable& root) {
   root.require_format(config::kSettingsFormat);
   root.allow_only({"format", "name", "listen_host", "feed_id", "root_key", "data_folder", "signing_key_file",
-                   "peer_key_file", "popularity_file", "checkpoint_interval_s", "servers", "servers_revision",
-                   "air", "publishers", "forgotten_publishers", "witnesses", "tls"});
+                   "peer_key_file", "popularity_file", "checkpoint_interval_s", "round_trip_ms", "servers",
+                   "servers_revision", "air", "publishers", "forgotten_publishers", "witnesses", "tls"});
   ServerConfig config = read_shared_settings(root);
   config.name = root.text("name");
   config.feed = root.feed_id("feed_id");
@@ -301,8 +302,8 @@ ServerConfig parse_server_config(std::string_view text, const std::filesystem::p
 
 ServerConfig parse_feed_settings(std::string_view text, const std::filesystem::path& file) {
   const auto root = config::SettingsTable::parse(text, file);
-  root.allow_only({"checkpoint_interval_s", "servers", "servers_revision", "air", "publishers",
-                   "forgotten_publishers", "revoked", "witnesses"});
+  root.allow_only({"checkpoint_interval_s", "round_trip_ms", "servers", "servers_revision", "air",
+                   "publishers", "forgotten_publishers", "revoked", "witnesses"});
   ServerConfig config = read_shared_settings(root);
   config.witnesses = read_witnesses(root, config.air);
   config.listen_host = config.servers.front().host;

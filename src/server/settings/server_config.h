@@ -68,6 +68,7 @@ struct ServerConfig {
   std::filesystem::path peer_key_file;  ///< Used only without `tls`.
   std::optional<std::filesystem::path> popularity_file;
   Duration checkpoint_interval = std::chrono::minutes(1);  ///< Sooner when publishers write a great deal.
+  Duration round_trip{};               ///< The longest between any two servers, present or planned.
   std::vector<ServerAddress> servers;  ///< In the same order on every server, as of its start.
   std::uint64_t servers_revision = 0;
   bool displaced = false;  ///< Its data folder has a later list, which has no such server at this address.
