@@ -13,7 +13,7 @@ from rig.programs import run
 from server_rig import members
 from test_new_histories import PLAIN, lists_members, lose, peer_context, start
 from test_old_disks import offered_version
-from test_server_changes import DISPLACED, await_end, change, place, refusal
+from test_server_changes import DISPLACED, await_end, change, move, place, refusal
 from test_two_sites import survive
 
 
@@ -151,10 +151,7 @@ def test_a_server_says_that_its_certificate_is_revoked(make_feed, tmp_path):
 def test_a_move_within_one_host_revokes_the_old_certificate(make_feed):
     feed = make_feed("--tls", servers=3)
     old = feed.servers[0]
-    new = place(feed, "move", old.name, old.host, "--port", old.port + 100)
-    await_end(feed, old)
-    feed.servers.append(new)
-    feed.start()
+    move(feed, old, old.host, "--port", old.port + 100)
     wait_until(lambda: not any(lists_members(server, old) for server in feed.servers), "the revocation")
     assert_refused(old, *feed.servers)
 

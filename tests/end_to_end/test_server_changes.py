@@ -42,6 +42,16 @@ def await_end(feed, server):
     feed.servers.remove(server)
 
 
+def move(feed, server, host, *options):
+    """Gives the server at its new address, once the feed is healthy."""
+    moved = place(feed, "move", server.name, host, *options)
+    moved.start()
+    await_end(feed, server)
+    feed.servers.append(moved)
+    feed.start()
+    return moved
+
+
 def listed(server):
     text = kestrel("server", "list", "--toml", "--config", server.config).stdout
     return {each["name"]: each["host"] for each in tomllib.loads(text)["servers"]}
@@ -74,10 +84,7 @@ def test_three_servers_become_five_and_then_three_others_under_load(make_feed):
         await_end(feed, server)
         feed.wait_until_healthy()
         writer.advance()
-    moved = place(feed, "move", "s3", "127.0.3.1")
-    await_end(feed, third)
-    feed.servers.append(moved)
-    feed.start()
+    moved = move(feed, third, "127.0.3.1")
     writer.advance()
     assert listed(first) == {"s3": "127.0.3.1", "s4": "127.0.4.1", "s5": "127.0.5.1"}
     assert moved.status()["lineage"] == lineage
@@ -102,10 +109,7 @@ def test_a_server_whose_settings_name_no_present_address_is_told_the_list(make_f
     kept, *others = feed.servers
     writer = Publisher([kept])
     for server, host in zip(others, ("127.0.2.1", "127.0.3.1")):
-        moved = place(feed, "move", server.name, host)
-        await_end(feed, server)
-        feed.servers.append(moved)
-        feed.start()
+        move(feed, server, host)
     writer.advance()
     assert kept.stop() == 0
     shutil.rmtree(kept.data)
@@ -161,12 +165,46 @@ def test_a_server_that_has_yet_to_start_does_not_count_as_a_failed_one(make_feed
     writer.check(others[0])
 
 
-def test_a_server_that_is_lost_beside_a_move_needs_no_recovery(make_feed):
+def test_a_server_that_is_lost_beside_a_move_needs_no_operator(make_feed):
+    feed = make_feed("--tls", servers=3)
+    old, lost, left = feed.servers
+    moved = place(feed, "move", old.name, "127.0.1.1")
+    lost.kill()
+    feed.servers.append(moved)
+    moved.start()
+    wait_until(lambda: "s2 does not answer" in moved.log.read_text(), "what the move waits for")
+    assert members(left)["quorum"] and old.status()["ready"]
+    lost.start()
+    await_end(feed, old)
+    feed.start()
+    assert listed(left)["s1"] == "127.0.1.1" and not (moved.bundle / "move").exists()
+
+
+def test_a_bundle_makes_its_move_only_once_and_only_from_its_own_address(make_feed):
+    feed = make_feed(servers=3)
+    old = feed.servers[0]
+    writer = Publisher(feed.servers[1:])
+    outdated = place(feed, "move", old.name, "127.0.9.1")
+    moved = place(feed, "move", old.name, "127.0.1.1")
+    shutil.copytree(moved.bundle / "move", kept := feed.folder / "kept")
+    old.stop()
+    feed.servers[0] = moved
+    feed.start()
+    assert kestrel("serve", outdated.config, check=False).returncode == DISPLACED
+    moved.lose_power()
+    shutil.rmtree(moved.data)
+    kept.rename(moved.bundle / "move")
+    feed.start()
+    writer.advance()
+    writer.check(moved)
+
+
+def test_a_server_that_is_lost_beside_the_move_of_a_lost_one_needs_no_recovery(make_feed):
     feed = make_feed(servers=3)
     old, lost, left = feed.servers
     writer = Publisher([left])
-    moved = place(feed, "move", old.name, "127.0.1.1")
-    await_end(feed, old)
+    old.kill()
+    moved = place(feed, "move", old.name, "127.0.1.1", "--confirm-off")
     writer.advance()
     lost.kill()
     feed.servers.append(moved)

@@ -13,6 +13,7 @@
 #include "tools/admin/backup.h"
 #include "tools/admin/certifier.h"
 #include "tools/admin/create_feed.h"
+#include "tools/admin/patience.h"
 #include "tools/admin/salvage.h"
 #include "tools/admin/unfinished_start.h"
 
@@ -22,14 +23,6 @@ namespace {
 constexpr Duration kRestartPatience = std::chrono::minutes(2);
 /// Time enough to give every server its order.
 constexpr std::chrono::seconds kHoldOfChanges{20};
-
-bool holds_before_restart_is_late(const std::function<bool()>& condition) {
-  for (const Instant deadline = os::local_now() + kRestartPatience; !condition();) {
-    if (os::local_now() > deadline) return false;
-    os::sleep_until(os::local_now() + std::chrono::milliseconds(100));
-  }
-  return true;
-}
 
 /// A bundle may be restored before it is certified.
 bool has_certificates(const settings::ServerConfig& server) {
@@ -156,7 +149,8 @@ SettledState Restoration::stop_and_salvage(Past past, const OperatorsWord& word)
       statuses_[server] = links_->ask(server);
       return statuses_[server] && statuses_[server]->phase == cluster::Phase::kSurveyed;
     };
-    if (!holds_before_restart_is_late(has_read_its_disk))
+    if (!holds_within(kRestartPatience, config_.servers[server].name + " to stop its log and read its disk",
+                      has_read_its_disk))
       throw std::runtime_error(config_.servers[server].name + " has not read its disk. Run this again");
     stops_.push_back(statuses_[server]->stop);
   }
@@ -422,12 +416,14 @@ void Restoration::deliver(const cluster::RestoreOrder& order) {
     const auto has_saved = [&] {
       return !yet_to_take(order.state.lineage, links_.value().ask_all())[server];
     };
-    if (missed[server] || !holds_before_restart_is_late(has_saved))
+    if (missed[server] || !holds_within(kRestartPatience, config_.name + " to store the restore", has_saved))
       throw std::runtime_error(config_.name + " did not confirm the restore. Run this again");
   }
   // A server keeps the order only in memory, until it has stopped and given its disk the permit.
-  if (missed.none() && holds_before_restart_is_late([&] {
+  std::string awaited;
+  if (missed.none() && holds_within(kRestartPatience, awaited, [&] {
         missed = yet_to_take(order.state.lineage, links_.value().ask_all());
+        awaited = names_of(missed) + " to store the restore and start again";
         return missed.none();
       }))
     return;
@@ -447,8 +443,13 @@ cluster::ServerSet Restoration::yet_to_take(Lineage lineage, const cluster::Memb
 }
 
 void Restoration::await_quorum(Lineage lineage) {
-  const bool opened = holds_before_restart_is_late([&] {
+  std::string awaited;
+  const bool opened = holds_within(kRestartPatience, awaited, [&] {
     const cluster::MemberStatuses now = links_.value().ask_all();
+    awaited = "a quorum";
+    for (const std::size_t server : answering_)
+      awaited += fmt::format(". {}: {}", config_.servers[server].name,
+                             now[server] ? now[server]->description : "no answer");
     if (yet_to_take(lineage, now).any()) return false;
     for (std::size_t absent = 0; absent < now.size(); ++absent) {
       if (statuses_[absent] || now[absent] || !left_out_.empty()) continue;
@@ -475,7 +476,7 @@ std::string Restoration::finish(Lineage lineage) {
   }
   await_quorum(lineage);
   bool on_air = false;
-  holds_before_restart_is_late([&] {
+  holds_within(kRestartPatience, "a monitor to hear the air", [&] {
     const std::vector<status::Report> reports = status::gather_reports(config_);
     on_air =
         std::ranges::any_of(reports, [](const status::Report& each) { return each.value("on_air", false); });

@@ -2,25 +2,17 @@
 
 #include <fmt/format.h>
 
-#include "base/os/clock.h"
 #include "server/cluster/logged_servers.h"
 #include "server/cluster/member_start.h"
 #include "server/engine/saving_rule.h"
 #include "server/peers/part_settings.h"
 #include "server/status/server_reports.h"
+#include "tools/admin/patience.h"
 
 namespace kestrel::admin {
 namespace {
 
 constexpr Duration kStepPatience = std::chrono::seconds(30);
-
-bool holds_within(Duration patience, const std::function<bool()>& condition) {
-  for (const Instant deadline = os::local_now() + patience; !condition();) {
-    if (os::local_now() > deadline) return false;
-    os::sleep_until(os::local_now() + std::chrono::milliseconds(50));
-  }
-  return true;
-}
 
 /// The log alone is not enough: the server that goes may hold the only checkpoint that it continues from.
 bool holds_records(const status::Report& report, const cluster::MemberStatus& member) {
@@ -133,7 +125,8 @@ std::string ServerChange::obstacle_to(const config::ServerList& next) const {
 void ServerChange::relieve(std::size_t server) const {
   cluster::SupervisorLinks links(cluster_of(list_));
   // One that stops answering has left too.
-  if (!holds_within(kStepPatience, [&] { return links.ask_to_leave(server) || !links.ask(server); }))
+  if (!holds_within(kStepPatience, list_.servers[server].name + " to hand over its work",
+                    [&] { return links.ask_to_leave(server) || !links.ask(server); }))
     throw InputError(list_.servers[server].name +
                      " has not handed over its work. Stop it, and run this again");
 }
@@ -152,11 +145,13 @@ void ServerChange::commit(std::vector<settings::ServerAddress> servers, const st
   const config::ServerList next{list_.revision + 1, std::move(servers)};
   // A server that has only just joined, or heard of the last change, needs a moment.
   std::string obstacle;
+  std::string awaited;
   const auto is_clear = [&] {
     obstacle = obstacle_to(next);
+    awaited = "the servers: " + obstacle;
     return obstacle.empty();
   };
-  if (!holds_within(kStepPatience, is_clear)) throw InputError(obstacle);
+  if (!holds_within(kStepPatience, awaited, is_clear)) throw InputError(obstacle);
   for (std::size_t server = 0; server < list_.servers.size(); ++server) {
     if (!next.holds(list_.servers[server])) relieve(server);
   }
@@ -176,7 +171,7 @@ void ServerChange::commit(std::vector<settings::ServerAddress> servers, const st
     }
     return false;
   };
-  if (!holds_within(kStepPatience, commits))
+  if (!holds_within(kStepPatience, "the log to take the change", commits))
     throw std::runtime_error("the log has not confirmed the change. Run this again");
   list_ = next;
 }
@@ -198,7 +193,7 @@ void ServerChange::note(const cluster::Grant& grant) const {
     }
     return logged && stored;
   };
-  if (holds_within(kStepPatience, is_noted)) return;
+  if (holds_within(kStepPatience, "every voter to note the certificate", is_noted)) return;
   throw std::runtime_error(
       "the bundle has been written, but the servers have not confirmed its certificate, so they may never "
       "revoke it. Once the feed runs, make another with a present server's --config, and destroy this one");
@@ -230,7 +225,7 @@ void ServerChange::await_effect() const {
     const auto members = links.list_members(writer - statuses.begin());
     return members && cluster::find_stray(*members, settings) == nullptr;
   };
-  if (holds_within(kStepPatience, has_taken_effect)) return;
+  if (holds_within(kStepPatience, "every voter to follow the change", has_taken_effect)) return;
   if (!shortage.empty())
     throw std::runtime_error("the change has been made, but may yet be lost: " + shortage);
   throw std::runtime_error("the change is committed, but has yet to take effect: see `kestrel members`");

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "tools/admin/new_bundle.h"
+#include "tools/admin/prepared_move.h"
 #include "tools/admin/server_changes.h"
 #include "tools/admin/settings_text.h"
 #include "tools/cli/subcommand.h"
@@ -98,6 +99,11 @@ struct ServerCommand {
                        "for a second bundle");
     }
     const admin::NewBundle files(file, bundle, name, servers, authority);
+    if (const auto old = config::find_server(change.list().servers, name);
+        old && !confirmed_off &&
+        std::tie(old->host, old->resp_port) != std::tie(server.host, server.resp_port)) {
+      return prepare_move(change, files, *old, {change.list().revision, std::move(servers)});
+    }
     change.commit(std::move(servers), files.serial());
     files.write(change.list());  // At once, since the others may need this server for a seed.
     // A change of the list notes the certificate itself.
@@ -105,6 +111,22 @@ struct ServerCommand {
     change.await_effect();
     fmt::print("{} is at {}. Copy {} there and start it. The feed is not healthy until it votes.\n", name,
                config::HostPort{server.host, server.resp_port}.to_string(), bundle.string());
+  }
+
+  /// The bundle's list has the present revision, so no server takes it for a later one.
+  void prepare_move(const admin::ServerChange& change, const admin::NewBundle& files,
+                    const settings::ServerAddress& old, const config::ServerList& list) const {
+    const admin::NewBundle errand(file, admin::move_folder_of(bundle), name, change.list().servers,
+                                  authority);
+    errand.write(change.list());
+    files.write(list);
+    for (const std::string& serial : {errand.serial(), files.serial()}) {
+      if (!serial.empty()) change.note({old, serial, false});
+    }
+    fmt::print(
+        "Copy {} to its machine and start it. {} works at {} until then, and ends when the new one has taken "
+        "its place.\n",
+        bundle.string(), name, config::HostPort{old.host, old.resp_port}.to_string());
   }
 
   void remove(admin::ServerChange& change) const {
