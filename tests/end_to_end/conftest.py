@@ -192,7 +192,7 @@ def _feed_maker(tmp_path_factory):
         yield make
     finally:
         for feed in feeds:
-            feed.lose_power()
+            feed.kill()
             for server in feed.servers:
                 shutil.rmtree(server.data, ignore_errors=True)  # etcd takes 128 MB however little it holds.
         for server in (server for feed in feeds for server in feed.servers if server.log.exists()):

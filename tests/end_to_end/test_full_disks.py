@@ -50,7 +50,6 @@ def test_the_others_go_on_from_the_best_log_on_a_full_disk(make_feed, small_disk
     writer.advance()
     writer.stop()
     feed.kill()
-    full.lose_power()
     shutil.rmtree(others[0].data / "log")  # Now only the full disk holds the writes.
     fill(outside)
 

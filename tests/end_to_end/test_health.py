@@ -64,11 +64,11 @@ def test_no_page_is_green_while_a_full_air_refuses_writes(make_feed, all_say, br
             for number in range(1, 1001):
                 pipeline.hset(f"K{number:04}", "name", os.urandom(200).hex())
             pipeline.execute(raise_on_error=False)
-        return browser.find_element(By.ID, "state").get_attribute("class") == "caution"
+        page, command = browser.find_element(By.ID, "state").text, kestrel("status", other.config, check=False)
+        return "NOT healthy" in page and command.returncode == 1 and (page, command.stdout)
 
-    wait_until(flooded, "a caution on another server's page")
-    assert "refused, because the air is full" in browser.find_element(By.ID, "state").text
-    assert "refused, because the air is full" in kestrel("status", other.config).stdout
+    for words in wait_until(flooded, "the refusals to show on another server"):
+        assert "refused, because the air is full" in words
     all_say(feed.servers, True, "The feed is healthy")
 
 

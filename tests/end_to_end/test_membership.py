@@ -308,7 +308,7 @@ def test_members_names_the_best_disk_while_a_server_is_off(make_feed):
     assert "best disk" not in kestrel("members", best.config, check=False).stdout
     behind.kill()
     publish(best, 17)
-    feed.lose_power()
+    feed.kill()
     behind.start()
     best.start()
     wait_until(lambda: all(each["version_on_disk"] for each in members(best)["members"][:2]), "the disks")

@@ -337,7 +337,7 @@ def test_a_restore_that_was_given_up_discards_no_later_writes(make_feed, tmp_pat
     feed = make_feed(servers=3)
     first, second, restored = feed.servers
     kestrel("backup", "--config", first.config, tmp_path / "backup")
-    feed.lose_power()
+    feed.kill()
     kestrel("restore", "--config", restored.config, tmp_path / "backup", "--confirm-off", "s1,s2")
     for server in (first, second):
         server.start()

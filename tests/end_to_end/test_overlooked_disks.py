@@ -87,7 +87,7 @@ def test_a_recovery_that_was_run_twice_and_given_up_does_not_win(make_feed):
         accept = ("--accept-loss-after", offered_version(recovered))
         kestrel("recover", recovered.config, *accept, "--confirm-off", "s1,s2")
     writer = go_on_without(feed, recovered)
-    feed.lose_power()
+    feed.kill()
     check_asks(feed, "two histories")
     recovered.kill()
     recover(feed, recovered)

@@ -23,7 +23,8 @@ def test_the_others_go_on_from_the_best_log_on_a_very_slow_disk(make_feed, quiet
     writer = Publisher([slow])
     writer.advance()
     writer.stop()
-    feed.kill()
+    for server in feed.servers:
+        server.kill()
     shutil.rmtree(emptied.data / "log")
 
     start_on_a_very_slow_disk(slow)

@@ -150,10 +150,8 @@ class Feed:
         return str(vouching("restore", "--config", server.config, backup, *options).stdout)
 
     def kill(self) -> None:
+        """As a power cut does."""
         for server in self.servers:
             server.kill()
-
-    def lose_power(self) -> None:
-        self.kill()
         for server in self.servers:
             server.lose_power()
