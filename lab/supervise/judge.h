@@ -17,8 +17,6 @@ class Judge {
  public:
   explicit Judge(const World& world) : world_(world), claims_(world.size()) {}
 
-  /// Whether a server may have served what a copy has hidden from a later seed.
-  [[nodiscard]] bool may_have_forked() const { return may_have_forked_; }
   /// A write is acknowledged once a majority of the servers have applied it from an open log.
   void acknowledge();
   void see_seed(const std::shared_ptr<const Seed>& seed, const cluster::MemberStatuses& statuses);
