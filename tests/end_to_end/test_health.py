@@ -64,7 +64,9 @@ def test_no_page_is_green_while_a_full_air_refuses_writes(make_feed, all_say, br
             for number in range(1, 1001):
                 pipeline.hset(f"K{number:04}", "name", os.urandom(200).hex())
             pipeline.execute(raise_on_error=False)
-        page, command = browser.find_element(By.ID, "state").text, kestrel("status", other.config, check=False)
+        page, command = browser.find_element(By.ID, "state").text, kestrel(
+            "status", other.config, check=False
+        )
         return "NOT healthy" in page and command.returncode == 1 and (page, command.stdout)
 
     for words in wait_until(flooded, "the refusals to show on another server"):
