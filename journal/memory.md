@@ -58,8 +58,6 @@ The simulation's new stories crash any number of processes, bring back only a ma
 The stormy stories now also spoil disks at a crash, and put back the oldest copy that the memory allows. 10,000 of three servers and 10,000 of five lost nothing.
 A first draft counted no promotion that was pending in the best log. The model passed without that, since a server takes its seat only once it has applied its promotion, so the clause went.
 
-SEARCHES
-
 ## What it cannot do
 
 A snapshot of a virtual machine with its memory defeats it, as it defeated the process's own memory. So does a run of release 0.6.0, which keeps none, followed by a copy from just before that run.
