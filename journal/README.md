@@ -12,6 +12,7 @@ Start with [the job and the baseline](job-and-baseline.md), then [the flat disks
 |---|---|
 | [servers-in-the-log](servers-in-the-log.md) | Change the list of servers by one name at a time, in one commit, once a majority have stored the last. |
 | [supervisor-core](supervisor-core.md) | Keep the state and decisions of a supervisor in a core, and run that against modelled disks and a modelled etcd. |
+| [memory](memory.md) | Prove a disk after a crash by a record in the machine's memory, and let a majority of proved voters go on. |
 | [servers-own-authority](servers-own-authority.md) | Have the servers trust an authority of their own, with the feed's key and a random name, and draw it anew to shut former servers out. |
 | [what-a-backup-must-not-decide](what-a-backup-must-not-decide.md) | Keep secrets out of backups, take serials from the clock, and ask for the channels and deadlines that a backup cannot know. |
 | [sites-under-load](sites-under-load.md) | Have the kernel drop a member's dead links, start a learner again after its snapshot, and stop probing a quorum that has stopped. |
