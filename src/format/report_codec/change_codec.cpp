@@ -1,6 +1,7 @@
 #include "format/report_codec/change_codec.h"
 
 #include "format/report_codec/change_parts.h"
+#include "format/report_codec/changed_slots.h"
 #include "format/report_codec/changes_by_column.h"
 #include "format/report_codec/id_list.h"
 #include "format/report_codec/plain_piece.h"
@@ -172,6 +173,17 @@ Bytes CodedChanges::cut(const ChunkTest& needs) const {
   if (edits.empty()) return join_parts(first_byte_ & ~(1U << (kFormatBits + kEdits)), parts);
   parts.push_back(std::move(edits));
   return join_parts(first_byte_, parts);
+}
+
+void list_changed_slots(const Schema& schema, ByteView coded, const std::function<bool(FieldIndex)>& counts,
+                        std::vector<RecordId>& ids) {
+  const CodedChanges changes(schema, coded);
+  changes.read_removals(ids);
+  std::vector<Listing> listings;
+  changes.read_listings(listings);
+  for (const Listing& listing : listings) ids.push_back(listing.id);
+  if (const ByteView edits = split_parts(coded)[kEdits]; !edits.empty())
+    list_changed(schema, edits, counts, ids);
 }
 
 void decode_changes(const Schema& schema, ByteView bytes, Changes& changes) {

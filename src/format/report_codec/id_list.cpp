@@ -151,11 +151,9 @@ class GapSurvey {
 class GapReader {
  public:
   /// Leaves `in` after the list.
-  GapReader(bits::BitReader& in, std::size_t gaps, std::pmr::memory_resource& memory) {
-    const auto [code, bin_count, rank_bits, place_bits] = GapHeading::read(in, gaps);
-    std::array<GapBin, kMostRanks> bins;  // NOLINT(*-member-init): only those that are filled are read
-    const std::span used = std::span(bins).first(bin_count);
-    code.fill(used);
+  GapReader(bits::BitReader& in, const GapHeading& heading, std::span<const GapBin> used,
+            std::pmr::memory_resource& memory) {
+    const auto [code, bin_count, rank_bits, place_bits] = heading;
     steps_.fill(kIdLimit);
     for (std::size_t rank = 0; const GapBin& bin : used) {
       steps_[rank] = 1 + bin.lowest;
@@ -296,6 +294,25 @@ template <typename Passes, typename Visit>
   return next - ids.data();
 }
 
+/// Whether vectors can hold these bins.
+bool suit_vectors(std::span<const GapBin> bins) {
+  return bins.size() <= WideGaps::kMostBins &&
+         std::ranges::all_of(bins, [](const GapBin& bin) { return bin.width <= WideGaps::kWidestPlace; });
+}
+
+/// Leaves `in` after the list.
+WideGaps wide_gaps(bits::BitReader& in, const GapHeading& heading, std::span<const GapBin> bins) {
+  const std::size_t start = in.position();
+  in.skip(heading.rank_bits + heading.place_bits);
+  WideGaps gaps{in.bytes(), start, start + heading.rank_bits, in.position(), bins.size()};
+  if (gaps.places_end > 8 * gaps.bytes.size()) throw FormatError("a list of ids is cut short");
+  for (std::size_t rank = 0; const GapBin& bin : bins) {
+    gaps.steps[rank] = 1 + bin.lowest;
+    gaps.widths[rank++] = bin.width;
+  }
+  return gaps;
+}
+
 }  // namespace
 
 void write_ids(bits::BitWriter& out, std::span<const RecordId> ids) {
@@ -355,12 +372,13 @@ void copy_ids(bits::BitWriter& out, bits::BitReader in, std::span<const RecordId
 }
 
 IdList read_ids(bits::BitReader& in, const RecordFilter& filter, Allowance& allowance,
-                std::pmr::memory_resource& memory) {
+                std::pmr::memory_resource& memory, bool with_vectors) {
+  static_assert(WideGaps::kSlack >= bits::kBitsAtOnce);
   const std::size_t count = allowance.spend(1 + in.bounded(kIdLimit - 1, 1));
   // A damaged list is found to be too long only at the end of a word.
   std::pmr::polymorphic_allocator<std::uint32_t> allocator(&memory);
-  std::span<RecordId> ids(allocator.allocate(count + bits::kBitsAtOnce), count);
-  std::uint32_t* const picked = allocator.allocate(count + bits::kBitsAtOnce);
+  std::span<RecordId> ids(allocator.allocate(count + WideGaps::kSlack), count);
+  std::uint32_t* const picked = allocator.allocate(count + WideGaps::kSlack);
   std::uint32_t* next_picked = picked;
   const auto pick = [&next_picked, first = ids.data()](const RecordId* id) {
     *next_picked++ = static_cast<std::uint32_t>(id - first);
@@ -369,7 +387,15 @@ IdList read_ids(bits::BitReader& in, const RecordFilter& filter, Allowance& allo
     ids[0] = static_cast<RecordId>(in.bounded(kIdLimit - count, 12));
     if (count > 1 && !in.flag()) {
       if (passes(ids[0])) pick(ids.data());
-      ids = ids.first(read_rest(GapReader(in, count - 1, memory), ids, last, passes, pick));
+      const GapHeading heading = GapHeading::read(in, count - 1);
+      std::array<GapBin, kMostRanks> room;  // NOLINT(*-member-init): only those that are filled are read
+      const std::span bins = std::span(room).first(heading.bins);
+      heading.code.fill(bins);
+      ids = ids.first(with_vectors && suit_vectors(bins)
+                          ? wide_gaps(in, heading, bins)
+                                .read(ids, filter.ids, next_picked,
+                                      allocator.allocate_object<std::uint8_t>(count + WideGaps::kSlack))
+                          : read_rest(GapReader(in, heading, bins, memory), ids, last, passes, pick));
       return;
     }
     std::iota(ids.begin(), ids.end(), ids[0]);

@@ -11,6 +11,7 @@
 #include "format/bits/bit_stream.h"
 #include "format/report_codec/allowance.h"
 #include "format/report_codec/id_filter.h"
+#include "format/report_codec/wide_gaps.h"
 
 namespace kestrel::report_codec {
 
@@ -41,6 +42,6 @@ struct IdList {
 
 /// The lists lie in `memory`, which frees them. Throws FormatError.
 IdList read_ids(bits::BitReader& in, const RecordFilter& filter, Allowance& allowance,
-                std::pmr::memory_resource& memory);
+                std::pmr::memory_resource& memory, bool with_vectors = WideGaps::are_supported());
 
 }  // namespace kestrel::report_codec

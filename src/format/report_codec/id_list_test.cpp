@@ -38,5 +38,54 @@ TEST(IdList, KeepsAnyRunsThroughCopyAfterCopy) {
   }
 }
 
+/// The picked ids, or nothing if the list is refused.
+std::optional<std::vector<RecordId>> picked_from(ByteView list, const IdFilter* filter,
+                                                 bool with_vectors) try {
+  bits::BitReader in(list);
+  Allowance allowance(Allowance::bytes_for(1000));
+  std::pmr::monotonic_buffer_resource memory;
+  const IdList read = read_ids(in, {filter}, allowance, memory, with_vectors);
+  std::vector<RecordId> picked;
+  for (const std::uint32_t place : read.picked) {
+    // Either may read on past the filter's highest.
+    if (filter == nullptr || read.ids[place] <= filter->highest()) picked.push_back(read.ids[place]);
+  }
+  return picked;
+} catch (const FormatError&) {
+  return {};
+}
+
+TEST(IdList, IsReadAlikeWithVectorsAndWithoutThoughItIsDamaged) {
+  const bool vectors = WideGaps::are_supported();
+  for (unsigned seed = 0; seed < 3000; ++seed) {
+    std::mt19937 chance(seed);
+    const std::size_t count = 1 + chance() % 600;
+    std::vector<RecordId> ids;
+    std::vector<RecordId> wanted;
+    IdFilter filter(600);
+    for (RecordId id = chance() % 100; ids.size() < count && id < kIdLimit;) {
+      ids.push_back(id);
+      if (chance() % 8 == 0) filter.add(id);
+      const auto step = chance();
+      id += 1 + step % (chance() % 4 < seed % 4 ? 3 : 1U << seed % 27);
+    }
+    std::ranges::copy_if(ids, std::back_inserter(wanted),
+                         [&](RecordId id) { return filter.may_have(id) && id <= filter.highest(); });
+    bits::BitWriter out;
+    write_ids(out, ids);
+    Bytes list(out.bytes().begin(), out.bytes().end());
+    for (const bool with_vectors : {false, vectors}) {
+      ASSERT_EQ(picked_from(list, nullptr, with_vectors), ids) << seed;
+      ASSERT_EQ(picked_from(list, &filter, with_vectors), wanted) << seed;
+    }
+    for (int flips = 0; flips < 8; ++flips) {
+      Bytes damaged = list;
+      damaged[chance() % (flips < 4 ? std::min<std::size_t>(list.size(), 12) : list.size())] ^=
+          1U << chance() % 8;
+      ASSERT_EQ(picked_from(damaged, nullptr, vectors), picked_from(damaged, nullptr, false)) << seed;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace kestrel::report_codec

@@ -74,6 +74,20 @@ class RowReader {
     return list;
   }
 
+  /// In place of any call to read().
+  void list_changed(const std::function<bool(FieldIndex)>& counts, std::vector<RecordId>& ids) {
+    bool any_counts = false;
+    for (Column& column : columns_) {
+      column.counts = counts(column.field);
+      any_counts = any_counts || column.counts;
+    }
+    std::vector<Edit> none;
+    while (any_counts && next_ < list_.count) {
+      if (next_ % records_in_chunk_ == 0) enter_chunk(next_ / records_in_chunk_);
+      if (read_row<false>(none)) ids.push_back(list_.ids[next_ - 1]);
+    }
+  }
+
   /// Call in place of reading any record.
   ChunkBounds bounds() && {
     ChunkBounds found{codes_start_, codes_end_, {chunk_start_}, 1 + masks_.size() + columns_.size()};
@@ -95,6 +109,7 @@ class RowReader {
     FieldIndex field = 0;
     bool has_numbers = false;
     bool relative = false;
+    bool counts = false;
     TextColumnReader* texts = nullptr;
     const MaskColumnReader* text_masks = nullptr;
     const WordList* words = nullptr;
@@ -159,8 +174,9 @@ class RowReader {
     for (TextColumnReader& texts : texts_) texts.begin_chunk();
   }
 
+  /// Says whether it has a cell in a column that counts.
   template <bool Wanted>
-  void read_row(auto& cells) {
+  bool read_row(auto& cells) {
     const RecordId* const id = &list_.ids[next_];
     const std::size_t set = is_close(id, next_++ - first_in_chunk_, divide_) ? 1 : 0;
     BitReader in = rows_;
@@ -173,10 +189,12 @@ class RowReader {
     }
     std::int64_t* const latest = latest_.data();
     std::size_t count = 0;
+    bool counts = false;
     for (std::size_t mask = 0; mask < masks; ++mask) {
       for (std::uint64_t rest = present[mask]; rest != 0; rest &= rest - 1, ++count) {
         const std::size_t place = mask * kColumnsPerMask + std::countr_zero(rest);
         const Column& column = columns_[place];
+        counts |= column.counts;
         auto* const cell = Wanted ? &add_cell(cells, *id, column, count == 0) : nullptr;
         if (column.has_numbers) [[likely]] {
           const Code& code = column.codes[set];
@@ -192,6 +210,7 @@ class RowReader {
     }
     allowance_.spend(masks + count);
     rows_ = in;
+    return counts;
   }
 
   /// A column of cleared cells has nothing to read.
@@ -283,6 +302,16 @@ void read_rows(const Schema& schema, ByteView bytes, std::size_t records_in_chun
   RowReader reader(in, schema, list, records_in_chunk, allowance, memory);
   for (const std::uint32_t record : list.picked) reader.read(record, cells);
   if (list.picked.back() + 1 == list.count) reader.finish();
+}
+
+void list_changed(const Schema& schema, ByteView bytes, const std::function<bool(FieldIndex)>& counts,
+                  std::vector<RecordId>& ids) {
+  std::array<std::byte, kUsualRoomBytes> usual_room;  // NOLINT(*-member-init): as above
+  std::pmr::monotonic_buffer_resource memory(usual_room.data(), usual_room.size());
+  BitReader in(bytes);
+  Allowance allowance(bytes.size());
+  const IdList list = read_ids(in, {}, allowance, memory);
+  RowReader(in, schema, list, kEditsInChunk, allowance, memory).list_changed(counts, ids);
 }
 
 CellList read_all_edits(const Schema& schema, ByteView bytes) {

@@ -12,7 +12,12 @@ namespace kestrel::report_codec {
 void read_rows(const Schema& schema, ByteView bytes, std::size_t records_in_chunk, const RecordFilter& filter,
                std::vector<Edit>& cells);
 
-/// The same for every record of coded edits, which may not change a key.
+/// Appends the records of coded edits that change a field that `counts`. It makes no value. Throws
+/// FormatError.
+void list_changed(const Schema& schema, ByteView bytes, const std::function<bool(FieldIndex)>& counts,
+                  std::vector<RecordId>& ids);
+
+/// The cells of every record of coded edits, which may not change a key.
 CellList read_all_edits(const Schema& schema, ByteView bytes);
 
 /// Coded edits without the chunks that are not needed, or no bytes if none is. Throws FormatError.

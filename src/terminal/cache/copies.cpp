@@ -8,6 +8,9 @@
 namespace kestrel::core {
 namespace {
 
+/// A roll's filter meets a million ids, and each that passes it in vain costs a search of the copies.
+constexpr std::size_t kFilterSpareness = 4;
+
 void apply_edit(const Layout& /*layout*/, ItemCopy& copy, const Edit& edit, std::size_t place) {
   edit.apply_to(copy.values[place]);
 }
@@ -52,7 +55,7 @@ template <typename Copy>
 ItemRoll<Copy>::ItemRoll(const Layout& layout, const ReportRing& ring, std::span<Copy> copies, Version target)
     : layout_(layout),
       copies_(copies),
-      filter_(copies.size()),
+      filter_(kFilterSpareness * copies.size()),
       query_(make_query(target)),
       search_(ring, query_) {
   for (const Copy& copy : copies_) require_reach(ring, copy.version, target);

@@ -5,6 +5,7 @@
 #include "base/record/assert.h"
 #include "base/record/prefetch.h"
 #include "format/repair/stream_record.h"
+#include "format/report_codec/changed_slots.h"
 
 namespace kestrel::core {
 namespace {
@@ -53,6 +54,25 @@ std::size_t heap_bytes_of(const ReportRing::Entry& entry) {
 
 }  // namespace
 
+void ReportRing::push(const Entry& entry) {
+  if (notes_.is_on()) {
+    const auto counts = [&](FieldIndex field) {
+      const auto has_it = [&](const auto& fields) { return std::ranges::count(fields, field) > 0; };
+      const std::size_t group = std::ranges::find_if(schema_->groups, has_it) - schema_->groups.begin();
+      return (notes_.groups() & only(group)) != 0;
+    };
+    std::vector<RecordId> ids;
+    if (Bytes scratch; (entry.groups & notes_.groups()) != 0) {
+      each_coded(*schema_, {section_, body(entry, scratch)}, notes_.groups(),
+                 [&](const CodedChanges&, const Piece& piece) {
+                   report_codec::list_changed_slots(*schema_, piece.coded, counts, ids);
+                 });
+    }
+    notes_.note(entry.record.version, ids);
+  }
+  entries_.emplace_back(entry).cut_at = received_bytes_ += entry.record.size;
+}
+
 void ReportRing::pop() {
   if (cut_.empty()) {
     entries_.pop_front();
@@ -63,6 +83,7 @@ void ReportRing::pop() {
   }
   while (!range_changes_.empty() && range_changes_.front().first <= start()) range_changes_.pop_front();
   index_.forget_through(start());
+  notes_.forget_through(start());
 }
 
 void ReportRing::cut(Version version, const report_codec::PieceChunkTest& needs) {
@@ -91,6 +112,7 @@ void ReportRing::skip_to(Version version) {
   entries_.clear();
   range_changes_.clear();
   index_.forget_through(UINT64_MAX);
+  notes_.forget_through(UINT64_MAX);
   tail_ = resumed_ = version;
 }
 
@@ -196,12 +218,20 @@ GroupSet EditSearch::wanted_groups(Version version) const {
   return groups & groups_of(ring_.section_);
 }
 
+ReportIndex::Versions EditSearch::candidates(Version first) const {
+  const GroupSet groups = wanted_groups(first + ReportIndex::kVersionsInRun - 1);
+  if (!ring_.notes_.is_on() || (groups & ~ring_.notes_.groups()) != 0)
+    return ring_.versions_naming(first, query_.listed);
+  return ring_.notes_.search(first, *query_.ids,
+                             [&](RecordId id, Version version) { return query_.wants(id, version, groups); });
+}
+
 void EditSearch::take_batch() {
   const Version through = std::min(query_.through, ring_.head());
   batch_.clear();
   for (std::size_t bytes = 0; done_ < through && bytes < kReportBytesAtOnce;) {
     const Version first = (done_ + 1) / ReportIndex::kVersionsInRun * ReportIndex::kVersionsInRun;
-    const unsigned naming = ring_.versions_naming(first, query_.listed);
+    const unsigned naming = candidates(first);
     const Version last = std::min(through, first + ReportIndex::kVersionsInRun - 1);
     for (; done_ < last && bytes < kReportBytesAtOnce; ++done_) {
       if ((naming >> (done_ + 1 - first) & 1U) == 0) continue;
@@ -286,7 +316,7 @@ std::size_t ReportRing::bytes_between(Version after, Version through) const {
 
 std::size_t ReportRing::memory_bytes() const {
   return stream_.memory_bytes() + cut_bytes_ + (cut_.size() + entries_.size()) * sizeof(Entry) +
-         range_changes_.size() * (sizeof(RangeChange) + 32) + index_.memory_bytes();
+         range_changes_.size() * (sizeof(RangeChange) + 32) + index_.memory_bytes() + notes_.memory_bytes();
 }
 
 }  // namespace kestrel::core

@@ -5,7 +5,7 @@
 
 #include "format/repair/report_stream.h"
 #include "format/report_codec/section_codec.h"
-#include "terminal/cache/report_index.h"
+#include "terminal/cache/change_notes.h"
 
 namespace kestrel::core {
 
@@ -58,9 +58,8 @@ class ReportRing {
   [[nodiscard]] const ForEach& for_each() const { return for_each_; }
   [[nodiscard]] const repair::ReportStream& stream() const { return stream_; }
 
-  void push(const Entry& entry) {
-    entries_.emplace_back(entry).cut_at = received_bytes_ += entry.record.size;
-  }
+  /// Throws FormatError.
+  void push(const Entry& entry);
   void note(Version version, const RangeChange& change) { range_changes_.emplace_back(version, change); }
   /// Lets the oldest report go, whether or not it has been cut.
   void pop();
@@ -70,6 +69,9 @@ class ReportRing {
   void skip_to(Version version);
   /// Its index may take so many bytes.
   void allow_index(std::size_t bytes) { index_.allow(bytes); }
+  /// A search of only these groups then passes over nearly all reports, if the notes are allowed some bytes.
+  void note_changes_of(GroupSet groups) { notes_.choose(groups & groups_of(section_)); }
+  void allow_notes(std::size_t bytes) { notes_.allow(bytes); }
   /// Frees the bytes that no entry needs. Those that repair needs stay unless `all`.
   void release_bytes(bool all);
 
@@ -124,6 +126,7 @@ class ReportRing {
   std::size_t cut_bytes_ = 0;
   std::uint64_t received_bytes_ = 0;
   std::deque<std::pair<Version, RangeChange>> range_changes_;
+  ChangeNotes notes_;
   mutable ReportIndex index_;  ///< Searches add to it, so only one may be begun at a time.
 };
 
@@ -146,6 +149,8 @@ class EditSearch {
   };
 
   [[nodiscard]] GroupSet wanted_groups(Version version) const;
+  /// Those of the run from `first` on that may have a wanted edit.
+  [[nodiscard]] ReportIndex::Versions candidates(Version first) const;
   void take_batch();
 
   const ReportRing& ring_;

@@ -142,6 +142,43 @@ TEST_F(Rings, BringEachItemForwardThroughTheirIndexAsWithoutIt) {
   }
 }
 
+TEST_F(Rings, BringItemsForwardByTheirNotesHoweverFewTheyKeep) {
+  ReportRing& ring = rings[kOtherSection];
+  run(21);
+  // The notes begin late, lose their oldest, stop for a while, and are of another group.
+  for (const auto& [group, bytes] : {std::pair<GroupIndex, std::size_t>(kNames, 1'000'000),
+                                     {kNames, 6000},
+                                     {kNames, 0},
+                                     {kNames, 1'000'000},
+                                     {kNames + 1, 1'000'000},
+                                     {kNames, 1'000'000}}) {
+    ring.note_changes_of(only(group));
+    ring.allow_notes(bytes);
+    for (int step = 0; step < 3; ++step) {
+      run(13);
+      expect_to_roll(ring.tail(), store.version());
+      expect_to_roll(store.version() - 7, store.version() - 2);
+    }
+    while (ring.entries().size() > 50) ring.pop();
+  }
+}
+
+TEST(ChangeNotes, NameOnlyTheVersionsThatChangeAWantedRecordOrWereNotNoted) {
+  ChangeNotes notes;
+  notes.allow(1000);
+  for (RecordId version = 18; version < 46; ++version) notes.note(version, std::array{version, RecordId{7}});
+  IdFilter ids;
+  for (const RecordId id : {20, 21, 33}) ids.add(id);
+  const auto wants = [](RecordId id, Version) { return id != 21; };
+  EXPECT_EQ(notes.search(0, ids, wants), ReportIndex::kEveryVersion);
+  EXPECT_EQ(notes.search(16, ids, wants), 0b1'0011);
+  EXPECT_EQ(notes.search(32, ids, wants), 0b1100'0000'0000'0010);
+  notes.allow(notes.memory_bytes() - 1);
+  EXPECT_EQ(notes.search(16, ids, wants), ReportIndex::kEveryVersion);
+  notes.note(47, {});
+  EXPECT_EQ(notes.search(32, ids, wants), 0x7FFF);
+}
+
 TEST(ReportIndex, IsMadeOnlyForRunsThatAreSearchedAgainAndOnlyWithinItsMemory) {
   constexpr Version kRun = ReportIndex::kVersionsInRun;
   const auto list = [](Version version, std::vector<RecordId>& ids) {

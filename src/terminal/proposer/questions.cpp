@@ -284,15 +284,18 @@ class Describer {
     // A row that is only guessed to be no holding may yet be one.
     const Rule* rule = rule_of(draft_.layout, use);
     if (!use.holding && (rule == nullptr || !rule->open)) return;
-    const Holding guessed{
-        .line = draft_.sheet.rows[index].line, .symbol = use.identity->symbol, .key = use.identity->symbol};
-    const Holding& holding = use.holding ? draft_.reading->holdings[*use.holding] : guessed;
+    std::optional<Holding> guessed;
+    if (!use.holding)
+      guessed = {
+          .line = draft_.sheet.rows[index].line, .symbol = use.identity->symbol, .key = use.identity->symbol};
+    const Holding& holding = use.holding ? draft_.reading->holdings[*use.holding] : *guessed;
     const auto alias = own_choice_in(draft_.layout.row_aliases, use);
     const bool is_aliased = alias != draft_.layout.row_aliases.end();
     const bool is_unknown =
         holding.kind == Holding::Kind::kInstrument && !draft_.market.may_list(holding.key);
-    const bool is_doubted = !holding.doubt.empty() ||
-                            (use.effect == Effect::kCount && draft_.reasons.contains(draft_.line_id(index)));
+    const bool is_doubted =
+        !holding.doubt.empty() || (use.effect == Effect::kCount && !draft_.reasons.empty() &&
+                                   draft_.reasons.contains(draft_.line_id(index)));
     if ((!is_aliased && !is_unknown && !is_doubted) || ++aliases_ > kMostOpenOfAKind) return;
     if (alias_ids_.empty()) alias_ids_ = alias_ids_of(draft_.sheet, *draft_.reading);
     Question question{.id = alias_ids_[index],

@@ -190,6 +190,23 @@ TEST(WholeFiles, DownloadsThatNoShippedLayoutSettlesNeedOneStep) {
   }
 }
 
+TEST(WholeFiles, EachShippedLayoutIsFoundByEachOfItsHeaders) {
+  for (const SavedLayout& shipped : layouts_with_shipped({})) {
+    for (const Table& table : shipped.layout.tables) {
+      ASSERT_TRUE(table.has_header()) << shipped.name;
+      Row header;
+      for (const Column& column : table.columns) header.cells.push_back(column.header);
+      while (header.cells.back().empty()) header.cells.pop_back();
+      const Sheet sheet{.rows = {{.cells = {"A title"}}, header}};
+      EXPECT_EQ(
+          std::ranges::count(layouts_with_shipped({}, {}, "", &sheet), shipped.name, &SavedLayout::name), 1)
+          << shipped.name;
+    }
+  }
+  const Sheet plain{.rows = {{.cells = {"Symbol", "Quantity"}}}};
+  EXPECT_TRUE(layouts_with_shipped({}, {}, "", &plain).empty());
+}
+
 TEST(WholeFiles, DownloadsWithAShippedLayoutAreCompleteWithNoStep) {
   std::set<std::string> unused;
   for (const SavedLayout& shipped : layouts_with_shipped({})) unused.insert(shipped.name);

@@ -1,6 +1,7 @@
 #include "terminal/proposer/words.h"
 
 #include <algorithm>
+#include <span>
 
 #include "terminal/valuation/cells.h"
 
@@ -21,27 +22,18 @@ std::string joined_words(std::string_view text) {
   return joined;
 }
 
-/// A bit for each letter from A to Z that the text has, in either case.
-std::uint32_t letters_in(std::string_view text) {
-  std::uint32_t letters = 0;
-  for (const char byte : text) {
-    const auto place = static_cast<unsigned>((byte | ' ') - 'a');
-    letters |= place <= 'z' - 'a' ? 1U << place : 0;
-  }
-  return letters;
-}
-
 }  // namespace
 
 bool Words::in(std::string_view text) const {
   // Each symbol of a file is tried, and nearly all lack a letter of every entry.
   const std::uint32_t letters = letters_in(text);
-  std::string joined;
+  const auto may_be_in = [&](std::uint32_t of_entry) { return (of_entry & ~letters) == 0; };
+  if (std::ranges::none_of(std::span(entries_letters).first(count), may_be_in)) return false;
+  const std::string joined = joined_words(text);
   for (std::string_view rest = entries; !rest.empty();) {
     const std::string_view entry = rest.substr(0, rest.find(' '));
     rest.remove_prefix(std::min(entry.size() + 1, rest.size()));
-    if ((letters_in(entry) & ~letters) != 0) continue;
-    if (joined.empty()) joined = joined_words(text);
+    if (!may_be_in(letters_in(entry))) continue;
     const bool is_part = entry.ends_with('*');
     const std::string_view word = entry.substr(0, entry.size() - (is_part ? 1 : 0));
     for (std::size_t at = joined.find(word); at != std::string::npos; at = joined.find(word, at + 1)) {

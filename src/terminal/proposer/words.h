@@ -2,14 +2,35 @@
 // its owner sees the column or the line. A test caps the lists, so a new word must replace another.
 #pragma once
 
+#include <algorithm>
 #include <array>
+#include <cstdint>
 #include <string_view>
 
 namespace kestrel::proposer {
 
 /// Entries are parted by spaces. One that ends in * may be any part of a word, and _ joins two words.
 struct Words {
+  static constexpr std::size_t kMostEntries = 64;
+
+  /// A bit for each letter from A to Z that the text has, in either case.
+  static constexpr std::uint32_t letters_in(std::string_view text) {
+    std::uint32_t letters = 0;
+    for (const char byte : text) {
+      const auto place = static_cast<unsigned>((byte | ' ') - 'a');
+      letters |= place <= 'z' - 'a' ? 1U << place : 0;
+    }
+    return letters;
+  }
+
+  consteval explicit Words(std::string_view all) : entries(all) {
+    for (; !all.empty(); all.remove_prefix(std::min(all.find(' '), all.size() - 1) + 1))
+      entries_letters.at(count++) = letters_in(all.substr(0, all.find(' ')));
+  }
+
   std::string_view entries;
+  std::size_t count = 0;
+  std::array<std::uint32_t, kMostEntries> entries_letters{};
 
   /// Whether the text has one of them.
   [[nodiscard]] bool in(std::string_view text) const;

@@ -154,22 +154,24 @@ std::string shape_of(std::string_view cell) {
 
 std::string wording_of(const Row& row, std::optional<std::size_t> symbol) {
   if (!row.wording.empty() && row.worded_with == symbol) return row.wording;
-  std::vector<std::string> parts;
-  parts.reserve(row.cells.size() + 1);
+  std::string wording;
+  const auto add = [&](std::string_view part) {
+    if (!part.empty()) (wording.empty() ? wording : wording.append(", ")).append(part);
+  };
   std::string_view figures;
   for (std::size_t column = 0; column < row.cells.size(); ++column) {
     const std::string& cell = row.cells[column];
     if (column == symbol) {
-      parts.push_back(folded(cell));
+      add(folded(cell));
     } else if (const std::optional<Amount> number = any_number_in(cell)) {
       if (figures != kNumber) figures = number->sign() == 0 ? kZero : kNumber;
     } else if (!csv::is_placeholder(cell)) {
-      parts.push_back(folded(csv::pattern_for({&cell, 1})));
+      add(folded(csv::pattern_for({&cell, 1})));
     }
   }
-  parts.emplace_back(figures);
+  add(figures);
   row.worded_with = symbol;
-  return row.wording = csv::line_text(parts);
+  return row.wording = std::move(wording);
 }
 
 }  // namespace kestrel::valuation

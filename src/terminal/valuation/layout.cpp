@@ -66,12 +66,6 @@ Column parse_role(std::string_view text) {
                                kMeansIdentifier));
 }
 
-std::optional<std::size_t> Table::find(Role role) const {
-  const auto found = std::ranges::find(columns, role, &Column::role);
-  if (found == columns.end()) return {};
-  return found - columns.begin();
-}
-
 bool Table::has_header() const {
   return std::ranges::any_of(columns, [](const Column& column) { return !column.header.empty(); });
 }

@@ -3,8 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <list>
 #include <mutex>
 
+#include "base/csv/column_name.h"
+#include "base/csv/row_reader.h"
 #include "base/os/file.h"
 #include "base/record/basics.h"
 #include "terminal/valuation/cells.h"
@@ -29,17 +32,55 @@ std::vector<fs::path> layout_files(const fs::path& folder) {
   return files;
 }
 
-const SavedLayouts& shipped_layouts() {
-  static const SavedLayouts kShipped = [] {
+/// To parse them all takes longer than a valuation, so each is known by its headers until a file has one.
+class ShippedLayout {
+ public:
+  ShippedLayout(std::string_view file, std::string_view text) : file_(file), text_(text) {
+    constexpr std::string_view kHeader = "{ header = \"";
+    for (std::string_view rest = text; !rest.empty();) {
+      const std::string_view line = csv::trimmed(rest.substr(0, rest.find('\n')));
+      rest.remove_prefix(std::min(rest.find('\n'), rest.size() - 1) + 1);
+      if (line == "[[tables]]") headers_.emplace_back();
+      if (line.starts_with(kHeader))
+        headers_.back().push_back(
+            line.substr(kHeader.size(), line.find('"', kHeader.size()) - kHeader.size()));
+    }
+    for (std::vector<std::string_view>& header : headers_) {
+      while (!header.empty() && header.back().empty()) header.pop_back();
+    }
+  }
+
+  [[nodiscard]] bool may_concern(const Sheet& sheet) const {
+    return std::ranges::any_of(headers_, [&](const std::vector<std::string_view>& header) {
+      return std::ranges::any_of(sheet.rows, [&](const Row& row) {
+        return std::ranges::equal(header, row.cells, csv::same_header);
+      });
+    });
+  }
+
+  const SavedLayout& parsed() {
+    std::call_once(once_, [&] { parsed_ = {fs::path(file_).stem(), parse_layout(text_), true}; });
+    return parsed_;
+  }
+
+ private:
+  std::string_view file_;
+  std::string_view text_;
+  std::vector<std::vector<std::string_view>> headers_;  ///< By table, as a row's cells would be.
+  std::once_flag once_;
+  SavedLayout parsed_;
+};
+
+std::list<ShippedLayout>& shipped_layouts() {
+  static std::list<ShippedLayout> shipped = [] {
     const std::vector<std::pair<const char*, const char*>> files = {
 #include "shipped_layouts.inc"
     };
-    SavedLayouts layouts;
-    for (const auto& [name, text] : files)
-      layouts.push_back({fs::path(name).stem(), parse_layout(text), true});
+    std::list<ShippedLayout> layouts;
+    for (const auto& [name, text] : files) layouts.emplace_back(name, text);
     return layouts;
   }();
-  return kShipped;
+  return shipped;
 }
 
 /// Those whose names start so.
@@ -107,12 +148,15 @@ fs::path firm_layout_folder(const fs::path& terminal_file) {
   return fs::absolute(terminal_file).parent_path() / "layouts";
 }
 
-SavedLayouts layouts_with_shipped(const fs::path& own, const fs::path& firm, const std::string& portfolio) {
+SavedLayouts layouts_with_shipped(const fs::path& own, const fs::path& firm, const std::string& portfolio,
+                                  const Sheet* sheet) {
   SavedLayouts layouts = layouts_in(own);
   std::ranges::move(layouts_in(firm), std::back_inserter(layouts));
   if (!own.empty() && !portfolio.empty())
     std::ranges::move(layouts_in(own / kPortfoliosFolder, portfolio), std::back_inserter(layouts));
-  layouts.insert(layouts.end(), shipped_layouts().begin(), shipped_layouts().end());
+  for (ShippedLayout& shipped : shipped_layouts()) {
+    if (sheet == nullptr || shipped.may_concern(*sheet)) layouts.push_back(shipped.parsed());
+  }
   return layouts;
 }
 

@@ -21,9 +21,10 @@ std::filesystem::path own_layout_folder();
 std::filesystem::path firm_layout_folder(const std::filesystem::path& terminal_file);
 
 /// The *.toml files of the user's folder and the firm's, the user's layouts of this portfolio, and those that
-/// come with the program. A folder may be missing. Throws an InputError that names a broken file.
+/// come with the program and may concern the sheet, if one is given. A folder may be missing. Throws an
+/// InputError that names a broken file.
 SavedLayouts layouts_with_shipped(const std::filesystem::path& own, const std::filesystem::path& firm = {},
-                                  const std::string& portfolio = "");
+                                  const std::string& portfolio = "", const Sheet* sheet = nullptr);
 
 /// From its headers. Files with none are told apart by their symbols.
 std::string layout_name(const Layout& layout);

@@ -9,15 +9,22 @@ Market::Market(bool has_names, const std::vector<std::string>& identifiers) : ha
   for (const std::string& field : identifiers) meanings_.push_back(std::string(kMeansIdentifier) + field);
 }
 
-const Quote& Market::find(const std::string& key, std::set<std::string>& misses) {
-  static const Quote kUnknown;
-  if (const auto found = quotes_.find(key); found != quotes_.end()) return found->second;
-  misses.insert(key);
-  return kUnknown;
+const Quote* Market::known(const std::string& key) const {
+  const auto found = quotes_.find(key);
+  return found != quotes_.end() && found->second.is_known ? &found->second.quote : nullptr;
 }
 
-const Quote& Market::need(const std::string& key) { return find(key, wanted_); }
-const Quote& Market::wish(const std::string& key) { return find(key, wished_); }
+const Quote& Market::need(const std::string& key) {
+  Entry& entry = quotes_[key];
+  if (!entry.is_known && std::exchange(entry.wanted_in, round_) != round_) wanted_.push_back(key);
+  return entry.quote;
+}
+
+const Quote& Market::wish(const std::string& key) {
+  const Entry& entry = quotes_[key];
+  if (!entry.is_known) wished_.insert(key);
+  return entry.quote;
+}
 
 std::string_view Market::name(const std::string& key) {
   const Quote& quote = need(key);
@@ -27,8 +34,11 @@ std::string_view Market::name(const std::string& key) {
 }
 
 bool Market::learn(const std::string& key, Quote quote) {
-  const auto [place, is_new] = quotes_.try_emplace(key);
-  Quote& known = place->second;
+  Entry& entry = quotes_[key];
+  const bool is_new = !std::exchange(entry.is_known, true);
+  knows_none_ = false;
+  wished_.erase(key);
+  Quote& known = entry.quote;
   // A price of zero may only mean that there has been no trade yet.
   const bool is_first_price = quote.price && (!known.price || (known.price == 0 && quote.price != 0));
   const bool is_same = !is_new && known.listed == quote.listed &&
@@ -45,6 +55,7 @@ bool Market::learn(const std::string& key, Quote quote) {
 }
 
 void Market::forget_questions() {
+  ++round_;
   wanted_.clear();
   wished_.clear();
   unnamed_.clear();

@@ -32,11 +32,15 @@ class Market {
   /// The same for a key that no total waits for.
   const Quote& wish(const std::string& key);
   /// Notes nothing.
-  [[nodiscard]] bool knows(const std::string& key) const { return quotes_.contains(key); }
-  [[nodiscard]] bool knows_none() const { return quotes_.empty(); }
-  [[nodiscard]] bool lists(const std::string& key) const { return knows(key) && quotes_.at(key).listed; }
+  [[nodiscard]] bool knows(const std::string& key) const { return known(key) != nullptr; }
+  [[nodiscard]] bool knows_none() const { return knows_none_; }
+  [[nodiscard]] bool lists(const std::string& key) const {
+    const Quote* quote = known(key);
+    return quote != nullptr && quote->listed;
+  }
   [[nodiscard]] bool may_list(const std::string& key) const {
-    return lists(key) || (knows(key) && quotes_.at(key).is_unreadable);
+    const Quote* quote = known(key);
+    return quote != nullptr && (quote->listed || quote->is_unreadable);
   }
   /// Empty if the feed has none, or if it is awaited.
   std::string_view name(const std::string& key);
@@ -44,19 +48,28 @@ class Market {
   /// Says whether a file might now be read otherwise.
   bool learn(const std::string& key, Quote quote);
   void forget_questions();
-  [[nodiscard]] const std::set<std::string>& wanted() const { return wanted_; }
+  /// Each once, in the order of asking.
+  [[nodiscard]] const std::vector<std::string>& wanted() const { return wanted_; }
   [[nodiscard]] const std::set<std::string>& wished() const { return wished_; }
   /// The keys whose names are awaited.
   [[nodiscard]] const std::set<std::string>& unnamed() const { return unnamed_; }
   [[nodiscard]] bool awaits_names() const { return !unnamed_.empty(); }
 
  private:
-  const Quote& find(const std::string& key, std::set<std::string>& misses);
+  struct Entry {
+    Quote quote;
+    bool is_known = false;
+    std::size_t wanted_in = 0;  ///< The last round of questions in which it was.
+  };
+
+  [[nodiscard]] const Quote* known(const std::string& key) const;
 
   bool has_names_;
   std::vector<std::string> meanings_;
-  std::unordered_map<std::string, Quote> quotes_;
-  std::set<std::string> wanted_;
+  std::unordered_map<std::string, Entry> quotes_;
+  bool knows_none_ = true;
+  std::size_t round_ = 1;
+  std::vector<std::string> wanted_;
   std::set<std::string> wished_;
   std::set<std::string> unnamed_;
 };

@@ -270,7 +270,11 @@ bool is_asked_symbol(const Layout& layout, const std::string& symbol) {
 std::string portfolio_id(std::string_view name, const Sheet& sheet) {
   if (name = csv::trimmed(name); !name.empty()) return fmt::format("{}{:016x}", kNamedPrefix, hash_of(name));
   std::uint64_t rows = 0;
-  for (const Row& row : sheet.rows) rows += hash_of(fmt::to_string(fmt::join(row.cells, "\n")));
+  for (std::string text; const Row& row : sheet.rows) {
+    text.clear();
+    for (const std::string& cell : row.cells) text.append(cell).push_back('\n');
+    rows += hash_of(std::string_view(text).substr(0, text.size() - 1));
+  }
   return fmt::format("file-{:016x}", rows);
 }
 

@@ -219,11 +219,12 @@ class Reader {
   void count_rows_alike() {
     using Counts = std::pmr::unordered_map<std::string_view, std::int64_t>;
     std::pmr::unordered_map<std::string_view, Counts> rows(&memory_);
-    const auto count_of = [&](const RowReading& use) -> auto& {
-      return rows[use.own_key().title][use.own_key().wording];
-    };
-    for (const RowReading& use : reading_.rows) ++count_of(use);
-    for (RowReading& use : reading_.rows) use.others_alike = count_of(use) - 1;
+    std::pmr::vector<const std::int64_t*> counts(&memory_);
+    counts.reserve(reading_.rows.size());
+    rows[""].reserve(reading_.rows.size());
+    for (const RowReading& use : reading_.rows)
+      counts.push_back(&++rows[use.own_key().title][use.own_key().wording]);
+    for (std::size_t index = 0; RowReading & use : reading_.rows) use.others_alike = *counts[index++] - 1;
   }
 
   /// What a title means depends on the lines above it, and on which of them have holdings. What any other row

@@ -179,6 +179,9 @@ std::pair<std::string, const Rule*> listing_of(const Column& column, std::string
     const auto found = column.values.find(key);
     return std::pair(std::string(key), found == column.values.end() ? nullptr : &found->second);
   };
+  if (column.counts() && !cell.empty() && cell.front() >= '0' && cell.front() <= '9' && cell.back() >= '0' &&
+      cell.back() <= '9')
+    return listing("");  // It has no unit.
   if (column.counts() || column.values.contains(kSameQuantity)) {
     const std::optional<Figure> figure = figure_in(cell, decimal_mark);
     if (column.counts()) return listing(figure ? folded(figure->unit) : "");
