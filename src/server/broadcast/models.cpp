@@ -1,5 +1,6 @@
 #include "server/broadcast/models.h"
 
+#include "base/record/valued_fields.h"
 #include "format/page_training/page_trainer.h"
 #include "server/broadcast/long_job.h"
 
@@ -76,12 +77,16 @@ struct Training {
   }
 
   [[nodiscard]] GroupModel best_for(GroupIndex group, GroupModel fresh, bool roomy) const {
-    if (roomy && !loans.contains(group))
+    // A valuation decodes half a segment of each of its groups for each line.
+    const bool in_short_segments =
+        roomy || (group > kFirstGroup && (ValuedGroups(schema).all() & only(group)) != 0);
+    if (in_short_segments && !loans.contains(group))
       fresh = tried(group, {group, page_training::shortened(fresh.codec, page_training::budget_of(group))});
     if (group >= current.size()) return fresh;
     GroupModel old = tried(group, current[group]);
-    const bool quicker = roomy && static_cast<double>(fresh.codec.segment_rows()) <
-                                      kWorthwhileLength * static_cast<double>(old.codec.segment_rows());
+    const bool quicker =
+        in_short_segments && static_cast<double>(fresh.codec.segment_rows()) <
+                                 kWorthwhileLength * static_cast<double>(old.codec.segment_rows());
     if (!quicker && fresh.bytes_per_page >= old.bytes_per_page * kWorthwhileSize) return old;
     fresh.saving = 1 - fresh.bytes_per_page / old.bytes_per_page;
     return fresh;

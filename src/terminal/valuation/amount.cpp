@@ -1,5 +1,6 @@
 #include "terminal/valuation/amount.h"
 
+#include <algorithm>
 #include <array>
 #include <charconv>
 #include <cmath>
@@ -32,9 +33,9 @@ std::optional<int> parse_exponent(std::string_view text) {
 std::optional<Amount> Amount::parse(std::string_view text, std::size_t most_digits) {
   const bool negative = text.starts_with('-');
   if (negative || text.starts_with('+')) text.remove_prefix(1);
-  const std::size_t mark = std::min(text.find('e'), text.find('E'));
-  const std::optional<int> exponent =
-      mark == std::string_view::npos ? 0 : parse_exponent(text.substr(mark + 1));
+  const std::size_t mark =
+      std::ranges::find_if(text, [](char byte) { return byte == 'e' || byte == 'E'; }) - text.begin();
+  const std::optional<int> exponent = mark == text.size() ? 0 : parse_exponent(text.substr(mark + 1));
   text = text.substr(0, mark);
   if (!exponent || text.empty() || text == "." || text.size() > most_digits) return {};
   const std::size_t point = text.find('.');

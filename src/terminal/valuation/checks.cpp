@@ -36,8 +36,9 @@ bool may_go_on(const Row& row, std::size_t column, char decimal_mark) {
 
 /// Whether digits are missing before its point, as in a spreadsheet's 1.23E+06 for 1234567.
 bool is_shortened(std::string_view cell) {
-  const std::size_t mark = cell.find_first_of("Ee");
-  if (mark == std::string::npos || !any_number_in(cell)) return false;
+  const std::size_t mark =
+      std::ranges::find_if(cell, [](char byte) { return byte == 'e' || byte == 'E'; }) - cell.begin();
+  if (mark == cell.size() || !any_number_in(cell)) return false;
   const auto digits =
       std::ranges::count_if(cell.substr(0, mark), [](char byte) { return byte >= '0' && byte <= '9'; });
   return digits > 0 &&

@@ -9,19 +9,35 @@ Market::Market(bool has_names, const std::vector<std::string>& identifiers) : ha
   for (const std::string& field : identifiers) meanings_.push_back(std::string(kMeansIdentifier) + field);
 }
 
+// A file is gone through a dozen times, so a key is nearly always the last one or the next.
+std::optional<std::size_t> Market::place_of(const std::string& key) const {
+  for (const std::size_t place : {last_place_ + 1, last_place_}) {
+    if (place < entries_.size() && entries_[place].key == key) return last_place_ = place;
+  }
+  const auto found = places_.find(key);
+  if (found == places_.end()) return {};
+  return last_place_ = found->second;
+}
+
+Market::Entry& Market::entry_of(const std::string& key) {
+  if (const std::optional<std::size_t> place = place_of(key)) return entries_[*place];
+  places_.emplace(key, entries_.size());
+  return entries_.emplace_back(Entry{key});
+}
+
 const Quote* Market::known(const std::string& key) const {
-  const auto found = quotes_.find(key);
-  return found != quotes_.end() && found->second.is_known ? &found->second.quote : nullptr;
+  const std::optional<std::size_t> place = place_of(key);
+  return place && entries_[*place].is_known ? &entries_[*place].quote : nullptr;
 }
 
 const Quote& Market::need(const std::string& key) {
-  Entry& entry = quotes_[key];
+  Entry& entry = entry_of(key);
   if (!entry.is_known && std::exchange(entry.wanted_in, round_) != round_) wanted_.push_back(key);
   return entry.quote;
 }
 
 const Quote& Market::wish(const std::string& key) {
-  const Entry& entry = quotes_[key];
+  const Entry& entry = entry_of(key);
   if (!entry.is_known) wished_.insert(key);
   return entry.quote;
 }
@@ -34,7 +50,7 @@ std::string_view Market::name(const std::string& key) {
 }
 
 bool Market::learn(const std::string& key, Quote quote) {
-  Entry& entry = quotes_[key];
+  Entry& entry = entry_of(key);
   const bool is_new = !std::exchange(entry.is_known, true);
   knows_none_ = false;
   wished_.erase(key);

@@ -2,6 +2,7 @@
 // this, so that a price that moves while it is watched never takes its line out of the total.
 #pragma once
 
+#include <deque>
 #include <set>
 #include <unordered_map>
 #include <utility>
@@ -57,16 +58,22 @@ class Market {
 
  private:
   struct Entry {
+    std::string key;
     Quote quote;
     bool is_known = false;
     std::size_t wanted_in = 0;  ///< The last round of questions in which it was.
   };
 
+  [[nodiscard]] std::optional<std::size_t> place_of(const std::string& key) const;
+  /// Makes it if need be.
+  Entry& entry_of(const std::string& key);
   [[nodiscard]] const Quote* known(const std::string& key) const;
 
   bool has_names_;
   std::vector<std::string> meanings_;
-  std::unordered_map<std::string, Entry> quotes_;
+  std::deque<Entry> entries_;  ///< In the order in which they were first met.
+  std::unordered_map<std::string, std::size_t> places_;
+  mutable std::size_t last_place_ = 0;
   bool knows_none_ = true;
   std::size_t round_ = 1;
   std::vector<std::string> wanted_;
