@@ -72,6 +72,22 @@ TEST(Models, HaveShorterSegmentsOnlyWhileTheCacheHasRoomToSpare) {
   EXPECT_EQ(rows_for(barely_enough), crowded);
 }
 
+TEST(Models, OfAGroupThatAValuationReadsHaveShortSegmentsInAnyCache) {
+  store::Store store = listed_names();
+  const auto rows = [&] {
+    Models models(store, [](const auto& job) { job(); });
+    for (const int hour : {1, 2})
+      models.maintain(Instant(std::chrono::hours(hour)), true, {}, kModelBytes, 1);
+    return models.of(kNames).codec.segment_rows();
+  };
+  const std::size_t plain = rows();
+  Schema later = store.schema();
+  ++later.version;
+  later.valuation = fmt::format(R"({{"price": "bid", "name": "{}"}})", later.fields[kName].name);
+  store.extend_schema(std::move(later));
+  EXPECT_LE(rows(), plain / 2);
+}
+
 TEST(Models, KeepShortSegmentsThatThemselvesTakeTheRoomToSpare) {
   const store::Store store = listed_names();
   Models models(store, [](const auto& job) { job(); });
