@@ -137,6 +137,30 @@ def test_a_restore_withdraws_entries_and_gives_no_id_twice(make_feed, tmp_path):
         assert take_until(tape, lambda update: update.answer) == [("withdrawn", 3), (new, {})]
 
 
+def test_a_tape_needs_a_channel_and_goes_on_while_it_moves_to_another(make_feed):
+    feed = make_feed(
+        schema={name: part for name, part in SCHEMA.items() if name != "channels"}, records=MARKET
+    )
+    settings = ["--config", feed.servers[0].config]
+    with library.Terminal(feed.terminal_config) as terminal, publisher_of(feed) as publisher:
+        with pytest.raises(library.Refused, match="add-channel"):
+            publisher.publish(append={TAPE: [{"volume": 0}]})
+        command("add-channel", "trades", "tape:", *settings)
+        tape, ids = terminal.tape(TAPE, [], after="0"), []
+        (
+            mover := threading.Thread(target=command, args=["add-channel", "own", f"{TAPE}#", *settings])
+        ).start()
+        while mover.is_alive() or len(ids) < 600:
+            ids += publisher.publish(append={TAPE: [{"volume": 1}] * 20}).ids
+        ids += publisher.publish(append={TAPE: [{"volume": 1}]}).ids
+        assert [entry for entry, _ in take_until(tape, lambda update: update.position == ids[-1])] == ids
+        assert [number_of(entry) for entry in ids] == list(range(1, len(ids) + 1))
+        assert feed.servers[0].status()["channels"][2]["records"] == len(ids)
+        command("add-channel", "half", f"{TAPE}#z", *settings)
+        with pytest.raises(library.Refused, match="divides"):
+            publisher.publish(append={TAPE: [{"volume": 0}]})
+
+
 @pytest.fixture(scope="module")
 def traded(make_module_feed):
     """A feed whose tape keeps 4 of 6 entries, the last of which corrects the fourth. And their ids."""

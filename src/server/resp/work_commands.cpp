@@ -67,9 +67,15 @@ std::int64_t take_tape_length(Words& words) {
 /// Leaves the fields and their values in `words`.
 void add_entry(Command& command, const Schema& schema, Words& words) {
   check_tape_name(command.key);
+  const std::string name = std::exchange(command.key, entry_prefix(command.key));
+  // A batch waits for the channel of its commands' keys to be heard.
+  if (std::ranges::any_of(schema.channels.routes, [&](const KeyRoute& route) {
+        return route.prefix.size() > command.key.size() && route.prefix.starts_with(command.key);
+      }))
+    throw InputError(fmt::format("a channel's prefix divides the entries of {}", in_quotes(name)));
   if (!is_on_tape_channel(schema.channels, command.key)) {
     throw UnknownField(fmt::format("{} needs a channel that has only tapes: kestrel add-channel trades {}",
-                                   in_quotes(command.key), kTapePrefix));
+                                   in_quotes(name), kTapePrefix));
   }
   const std::int64_t length = take_tape_length(words);
   if (words.empty() || words.size() % 2 != 0) refuse_arity("xadd");

@@ -54,7 +54,7 @@ void TapeDraft::check_correction(ValueView corrects, std::string_view tape, cons
 }
 
 CommandResult TapeDraft::append(const CommandView& command, Step& step) const {
-  const std::string_view tape = command.key;
+  const std::string_view tape = command.key.substr(0, command.key.size() - 1);
   Ends& ends = ends_of(tape, step);
   // A feed that was built from another's records may have entries of a later lineage than its own.
   const TapeId id{std::max(lineage_, ends.stored.lineage), ends.newest.number + 1};

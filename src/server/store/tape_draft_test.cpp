@@ -21,11 +21,11 @@ struct Tapes : testing::Test {
     schema.channels = {{"rest", "trades"}, {{"tape:", 1}}};
     return store::ChannelStores(std::deque{store::Store(schema), store::Store(schema)});
   }
-  static Command append(std::int64_t kept, std::string tape = "tape:A") {
-    return {Command::Kind::kAppend, std::move(tape), {{kBid, 1}, {kKeyField, kept}}};
+  static Command append(std::int64_t kept, std::string_view tape = "tape:A") {
+    return {Command::Kind::kAppend, entry_prefix(tape), {{kBid, 1}, {kKeyField, kept}}};
   }
   static Command correction(const std::string& id) {
-    return {Command::Kind::kAppend, "tape:A", {{kCorrects, id}, {kKeyField, 3}}};
+    return {Command::Kind::kAppend, entry_prefix("tape:A"), {{kCorrects, id}, {kKeyField, 3}}};
   }
   static Command add(std::int64_t amount) { return {Command::Kind::kAdd, "A", {{kBid, amount}}}; }
 
