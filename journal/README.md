@@ -104,6 +104,7 @@ Start with [the job and the baseline](job-and-baseline.md), then [the flat disks
 | [holdings-by-layout](holdings-by-layout.md) | A complete total follows from the standard format or a confirmed layout. The reader knows no words, and a separate proposer guesses. | |
 | [choices-by-portfolio](choices-by-portfolio.md) | Save the whole layout for one portfolio, which its owner can name, and share only what columns and titles mean. | |
 | [profit-and-splits](profit-and-splits.md) | Take costs and the holdings' date only as they are declared, and save a portfolio's text for spreadsheets. | |
+| [time-and-sales](time-and-sales.md) | Keep a tape as ordinary records with no other state, and follow it with a moving watch. | |
 | [shared-terminal](shared-terminal.md) | Attach programs to one terminal, and keep their watches in shared memory. A new program answers in 6 ms, and a watch in 1 to 28 µs. | |
 
 ## The servers
