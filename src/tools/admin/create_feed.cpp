@@ -103,6 +103,7 @@ class FeedWriter {
   /// begins one at every start.
   void succeed(const OperatorsWord& word) {
     Remains remains = remains_beside(word.root_file, root_.feed);
+    std::ranges::move(feed_.memories, std::back_inserter(remains.memories));
     const SettledState settled = settle_authority(feed_.settings, first_checkpoint(), Past::kRebuilt,
                                                   std::move(remains.memories), word);
     state_ = sequencer::decode_server_state(settled.state.server_state);

@@ -19,6 +19,7 @@ struct NewFeed {
   loads::LoadState loads;
   bool encrypted = false;
   std::map<std::string, BundledWitnesses> witnesses;  ///< By server.
+  std::vector<Memory> memories;  ///< Of the predecessor, besides what the bundles beside its root key hold.
 };
 
 /// Throws InputError unless the folder is missing or empty.

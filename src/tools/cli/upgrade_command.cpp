@@ -1,10 +1,12 @@
-// `kestrel upgrade`: installs the releases that the daemon has received.
+// `kestrel upgrade`: installs the releases that the daemon has received, or says what an upgrade by hand
+// takes.
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include "base/config/terminal_config.h"
 #include "base/os/clock.h"
 #include "base/os/stop_signal.h"
+#include "tools/admin/upgrade_steps.h"
 #include "tools/cli/subcommand.h"
 #include "tools/upgrades/daemon_service.h"
 #include "tools/upgrades/installer.h"
@@ -39,11 +41,18 @@ struct Upgrade {
   std::string restart = "systemctl restart kestrel-terminal.service";
   double patience_seconds = 600;
   double probation_seconds = 60;
+  std::filesystem::path checked;
   /// Null for `follow`.
   upgrades::Outcome (upgrades::Installer::*step)() = nullptr;
 
   void declare(CLI::App& app) {
-    app.require_subcommand(1);
+    app.add_option("--check", checked,
+                   "Print the steps that an upgrade takes for a feed's, server's or terminal's folder")
+        ->check(CLI::ExistingPath);
+    app.require_subcommand(0, 1)->callback([this, &app] {
+      if (checked.empty() == app.get_subcommands().empty())
+        throw CLI::RequiredError("Either --check or a subcommand");
+    });
     const auto add = [&](const char* name, decltype(step) chosen, const char* summary) {
       CLI::App* command = app.add_subcommand(name, summary)->callback([this, chosen] { step = chosen; });
       command->option_defaults()->always_capture_default();
@@ -92,6 +101,10 @@ struct Upgrade {
   }
 
   [[nodiscard]] int run() const {
+    if (!checked.empty()) {
+      fmt::print("{}", admin::upgrade_steps_text(checked));
+      return 0;
+    }
     os::catch_stop_signals();
     const config::TerminalConfig config = config::load_terminal_config(terminal_file);
     upgrades::DaemonService service({config::HostPort::parse(daemon), config.feed, restart,
@@ -102,7 +115,8 @@ struct Upgrade {
   }
 };
 
-const Subcommand<Upgrade> kUpgrade("upgrade", "Install a release that has come over the air");
+const Subcommand<Upgrade> kUpgrade("upgrade",
+                                   "Install a release from the air, or list the steps of an upgrade");
 
 }  // namespace
 }  // namespace kestrel::cli
