@@ -40,12 +40,12 @@ CTEST := ctest -j$(JOBS) --output-on-failure \
 JOINED := -DCMAKE_UNITY_BUILD=ON -DCMAKE_UNITY_BUILD_BATCH_SIZE=16
 JOINED_IF_FRESH := $(if $(wildcard build/build.ninja),,$(JOINED))
 BY_FILE := -DCMAKE_UNITY_BUILD=OFF -UCMAKE_UNITY_BUILD_BATCH_SIZE
-SHIPPED := kestrel kestrel_library kestrel_c_library kestrel_java kestrel_python
+SHIPPED := kestrel kestrel-receiver kestrel_library kestrel_c_library kestrel_java kestrel_python
 # $(call sanitized,FOLDER,SANITIZERS,TARGETS)
 sanitized = CC=clang-16 CXX=clang++-16 $(CONFIGURE) -B $(1) -DKESTREL_SANITIZE=$(2) $(JOINED) \
   && $(NINJA) -C $(1) $(3)
 
-.PHONY: all setup programs everything test lint tidy unit seeds ioredis tool-tests packages \
+.PHONY: all setup programs everything test lint tidy unit seeds ioredis tool-tests packages arm64 \
         end-to-end real-time real-time-unit package-tests \
         sanitize sanitized-program sanitized-build sanitized-unit sanitized-end-to-end sanitized-real-time \
         sanitized-real-time-unit fuzz-build fuzz races planted-changed planted-bugs upgrades release-samples demo package clean
@@ -56,7 +56,7 @@ all:
 	ninja -C build -j$(JOBS) kestrel kestrel-lab
 
 setup:
-	@tools/install-packages build release test
+	@tools/install-packages build release test arm64
 	@# The checks ask git for the tree's files, and an archive has no repository.
 	@test -e .git || (git init --quiet && git add --all)
 
@@ -105,8 +105,16 @@ packages: setup
 	$(NINJA) -C build/joined $(SHIPPED) kestrel-lab
 	cmake/slot packaging/build-packages build/joined
 
+# The terminal's packages for arm64, in build/arm64/packages.
+arm64:
+	@tools/install-packages build release arm64
+	tools/fetch-sysroot arm64 build/arm64/sysroot
+	$(CONFIGURE) -B build/arm64 --toolchain cmake/arm64.cmake -DKESTREL_TERMINAL_ONLY=ON -DKESTREL_RECEIVER=ON $(JOINED)
+	$(NINJA) -C build/arm64 kestrel-receiver kestrel_library kestrel_c_library read_recording
+	cmake/slot packaging/build-packages build/arm64
+
 # One at a time, since each compiles on every core.
-package-tests: programs packages
+package-tests: programs packages arm64
 	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) $(call pytest,0,packaged)
 
 sanitize:

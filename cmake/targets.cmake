@@ -30,6 +30,10 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
     add_compile_options(-w)  # Joining raises false ones, and the build by file shows the true ones.
   endif()
 endif()
+if(NOT CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
+  # As on x86, where the air is coded: no product is fused with a sum, and a plain char has a sign.
+  add_compile_options(-ffp-contract=off -fsigned-char)
+endif()
 # A joined source names its files by absolute paths, which would otherwise keep checkouts from sharing ccache.
 add_compile_options(-fmacro-prefix-map=${PROJECT_SOURCE_DIR}/=)
 add_link_options(-fuse-ld=mold -Wl,--as-needed)

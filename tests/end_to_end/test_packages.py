@@ -15,6 +15,7 @@ import pytest
 
 from harness import BUILD, DEADLINE_S, ROOT, SHARE_PRICES, kestrel
 from rig import programs
+from terminal_daemon import Daemon
 from test_installed_manual import dead_links
 
 PACKAGES = BUILD / "packages"
@@ -44,6 +45,20 @@ def test_the_packages_hold_the_manual_the_alerts_and_the_dashboard(installed):
     assert (manual / "README.md").is_file() and list(dead_links(manual)) == []
     shipped = {file.name for file in (installed / "usr/share/kestrel").iterdir()}
     assert shipped == {"server-alerts.yml", "terminal-alerts.yml", "dashboard.json", "layouts"}
+
+
+def test_the_receivers_package_serves_a_desk_by_itself(feed, tmp_path):
+    if not PACKAGES.is_dir():
+        pytest.skip("needs: make package")
+    (package,) = PACKAGES.glob("receiver/*.deb")
+    run("dpkg-deb", "--extract", package, tmp_path / "root")
+    assert (tmp_path / "root/lib/systemd/system/kestrel-terminal-upgrade.timer").is_file()
+    (holdings := tmp_path / "holdings.csv").write_text("symbol,quantity\nK0002,4\n")
+    with programs.using(tmp_path / "root/usr/bin/kestrel"), Daemon(feed, tmp_path / "state") as daemon:
+        valued = kestrel("value", holdings, *daemon.options[:4], "--json")
+        assert Decimal(json.loads(valued.stdout)["totals"][0]["value"]) == 9
+        assert kestrel("files", "list", "--daemon", daemon.options[5]).stdout == ""
+        assert "needs the package" in kestrel("upgrade", "--check", feed.folder, check=False).stderr
 
 
 def test_the_manuals_commands_install_every_package_and_build_the_examples(feed, tmp_path):

@@ -116,6 +116,7 @@ def test_a_lossy_site_ends_on_the_later_release_and_goes_back_from_a_broken_one(
             assert site.call("/v1/value?portfolio=main&save=1", "symbol,quantity\nK0002,4\n")[0] == 200
             total, version = wait_until(site.value)
             assert site.upgrade().returncode == 0
+            wait_until(lambda: not (state / "before-trial").exists(), "the copy of the state to go")
         with site, sending(feed, broken, *signing):
             assert site.release() == later_release(1)
             assert wait_until(site.value)[0] == total

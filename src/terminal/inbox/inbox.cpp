@@ -73,6 +73,7 @@ void Inbox::take_manifest(ByteView signed_manifest) {
   if (!manifest) return;
   if (manifest->release && manifest->release->architecture != files::own_release().architecture) return;
   os::make_folder(hidden_folder(settings_.folder));
+  if (manifest->release && !supersede_releases(*manifest)) return;
   if (!signings_.admit(manifest->name, manifest->signed_at)) return;
   std::optional<files::FileId> overtaken;
   for (const auto& [other_id, other] : entries_) {
@@ -84,7 +85,11 @@ void Inbox::take_manifest(ByteView signed_manifest) {
   without_room_[manifest->name] = *manifest;
   const std::uint64_t usable = usable_bytes();
   const std::uint64_t needed = room_for(*manifest, false);
-  const auto may_go = [&](const Entry& entry) { return gives_way(entry, *manifest); };
+  // A release may wait long for its hour.
+  const auto may_go = [&](const Entry& entry) {
+    const files::Manifest& own = entry.manifest;
+    return own.signed_at < manifest->signed_at && own.name != manifest->name && !own.release;
+  };
   if (needed > usable || !shrink_to(usable - needed, may_go)) return;
   without_room_.erase(manifest->name);
   entries_[id] = {*manifest, PieceLog(pieces_path(settings_.folder, id), files::Cut(*manifest))};
@@ -107,16 +112,17 @@ std::uint64_t Inbox::usable_bytes() const {
   return std::min(settings_.quota_bytes, bytes - std::min(bytes, settings_.spare_bytes));
 }
 
-bool Inbox::gives_way(const Entry& entry, const files::Manifest& newcomer) const {
-  const files::Manifest& own = entry.manifest;
-  if (own.signed_at >= newcomer.signed_at || own.name == newcomer.name) return false;
-  // A release may wait long for its hour, so only a later one for the same air takes its place.
-  const auto supersedes = [&](const files::Manifest& other) {
-    return other.release && other.release->air_format == own.release->air_format &&
-           other.signed_at > own.signed_at;
+bool Inbox::supersede_releases(const files::Manifest& heard) {
+  const std::uint8_t format = heard.release.value().air_format;
+  const auto is_withdrawn = [&](const files::Manifest& each) {
+    return each.release && each.release->air_format == format && each.signed_at < heard.signed_at;
   };
-  return !own.release || supersedes(newcomer) ||
-         std::ranges::any_of(entries_, [&](const auto& each) { return supersedes(each.second.manifest); });
+  std::erase_if(without_room_, [&](const auto& each) { return is_withdrawn(each.second); });
+  for (auto entry = entries_.begin(); entry != entries_.end();) {
+    const auto& [id, each] = *entry++;
+    if (is_withdrawn(each.manifest)) remove(id);
+  }
+  return signings_.admit("release for air " + std::to_string(format), heard.signed_at);
 }
 
 bool Inbox::shrink_to(std::uint64_t limit, const std::function<bool(const Entry&)>& may_go) {

@@ -49,7 +49,9 @@ class Inbox {
   void take_piece(const files::PieceClaim& claim);
   /// The quota, or less if the disk is short of room.
   [[nodiscard]] std::uint64_t usable_bytes() const;
-  [[nodiscard]] bool gives_way(const Entry& entry, const files::Manifest& newcomer) const;
+  /// Removes the releases that this one withdraws, whether or not it finds room itself. Gives false if it has
+  /// been withdrawn.
+  bool supersede_releases(const files::Manifest& heard);
   /// Brings all within `limit`, if removing some that `may_go` can. Of those it keeps the latest that fit.
   bool shrink_to(std::uint64_t limit, const std::function<bool(const Entry&)>& may_go);
   void finish_if_full(files::FileId id);

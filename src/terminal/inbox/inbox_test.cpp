@@ -255,6 +255,16 @@ TEST_F(Inboxes, KeepsAWaitingReleaseAndANamesOldFileWhenRoomIsShort) {
   EXPECT_THAT(visible(), ElementsAre("b", "next"));
 }
 
+TEST_F(Inboxes, DropsAWithdrawnReleaseForGoodThoughItsSuccessorHasNoRoom) {
+  const files::SignedFile withdrawn = sign("a", 1000, files::own_release());
+  hear_all(withdrawn);
+  hear_all(sign("other-air", 1000, files::Release{.architecture = files::own_release().architecture}));
+  hear(bodies_of(sign("b", 6'000'000, files::own_release()), 1));
+  restart();
+  hear_all(withdrawn);
+  EXPECT_THAT(visible(), ElementsAre("other-air"));
+}
+
 TEST_F(Inboxes, LeavesTheDiskRoomForTheFloor) {
   settings_.spare_bytes = fs::space(scratch_.path()).capacity;
   restart();

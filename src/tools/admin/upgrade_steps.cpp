@@ -4,20 +4,15 @@
 
 #include <nlohmann/json.hpp>
 
-#include "base/config/settings_table.h"
-#include "base/config/terminal_config.h"
 #include "base/os/file.h"
 #include "server/cluster/certificate_notes.h"
 #include "server/settings/peer_key.h"
-#include "terminal/valuation/layout_store.h"
 #include "tools/admin/memory.h"
 
 namespace kestrel::admin {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr std::string_view kUpgradedRelease = "0.6.0";
 
 using UpgradeSteps = std::vector<std::string>;
 
@@ -41,8 +36,7 @@ bool needs_new_certificates(const settings::ServerConfig& server) {
 }
 
 void add_servers_steps(const settings::ServerConfig& server, const Memory& feed, UpgradeSteps& steps) {
-  steps.push_back(fmt::format("Take a backup with the program of {}. It is the only way back.{}",
-                              kUpgradedRelease,
+  steps.push_back(fmt::format("Take a backup with the old program. It is the only way back.{}",
                               feed.state.seats.exists() ? " It holds the seats' secrets, so guard it." : ""));
   if (needs_new_certificates(server)) {
     steps.emplace_back(
@@ -89,6 +83,8 @@ void add_access_steps(const Memory& feed, UpgradeSteps& steps) {
   if (feed.state.seats.exists()) steps.emplace_back("Save the output of `kestrel seats list` again.");
 }
 
+}  // namespace
+
 UpgradeSteps feed_steps(const fs::path& server_file) {
   settings::ServerConfig server = settings::load_server_config(server_file);
   server.follow_stored_list();
@@ -105,49 +101,6 @@ UpgradeSteps feed_steps(const fs::path& server_file) {
   add_access_steps(feed, steps);
   steps.emplace_back("Upgrade the terminals, at any time from now on.");
   return steps;
-}
-
-bool holds_layouts(const fs::path& folder) {
-  std::error_code unlisted;
-  return std::ranges::any_of(fs::recursive_directory_iterator(folder, unlisted),
-                             [](const fs::path& file) { return file.extension() == ".toml"; });
-}
-
-UpgradeSteps desk_steps(const fs::path& terminal_file) {
-  const config::TerminalConfig terminal = config::load_terminal_config(terminal_file);
-  UpgradeSteps steps{
-      "Wait until the feed's servers have been upgraded.",
-      "Upgrade the command, the daemon and the libraries together, and restart what uses them."};
-  // The packaged service's folder is closed to other users, so it may have some.
-  if (holds_layouts(valuation::own_layout_folder()) || holds_layouts(terminal.state_folder / "layouts") ||
-      is_symlink(fs::path("/var/lib/kestrel-terminal"))) {
-    steps.emplace_back(
-        "Confirm each portfolio once under a name, with `kestrel value --portfolio NAME` or on the page, and "
-        "give "
-        "that name in scripts.");
-  }
-  return steps;
-}
-
-UpgradeSteps steps_for(const fs::path& path) {
-  if (!is_directory(path))
-    return config::SettingsTable::load(path).has("lines") ? desk_steps(path) : feed_steps(path);
-  if (exists(path / "server.toml")) return feed_steps(path / "server.toml");
-  for (const fs::path& bundle : fs::directory_iterator(path)) {
-    if (std::error_code closed; exists(bundle / "server.toml", closed))
-      return feed_steps(bundle / "server.toml");
-  }
-  if (exists(path / "terminal.toml")) return desk_steps(path / "terminal.toml");
-  throw InputError(path.string() + " has no server.toml, bundle or terminal.toml");
-}
-
-}  // namespace
-
-std::string upgrade_steps_text(const fs::path& path) {
-  std::string text = fmt::format("To upgrade from {}:\n", kUpgradedRelease);
-  for (int number = 0; const std::string& step : steps_for(path))
-    text += fmt::format("{:2}. {}\n", ++number, step);
-  return text + "No folder shows what your scripts and programs call, so read the changelog for those.\n";
 }
 
 }  // namespace kestrel::admin

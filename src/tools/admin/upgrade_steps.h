@@ -1,13 +1,13 @@
-// Which of the changelog's steps for an upgrade from the last release apply to one feed or desk. It changes
-// nothing, and needs no running server.
+// Which of the changelog's steps for an upgrade from the last release apply to one feed.
 #pragma once
 
 #include <filesystem>
 #include <string>
+#include <vector>
 
 namespace kestrel::admin {
 
-/// `path` is a server.toml or a terminal.toml, the folder of one, or a folder of bundles. Throws InputError.
-std::string upgrade_steps_text(const std::filesystem::path& path);
+/// It reads that server's disk, whether or not it is running, and changes nothing. Throws InputError.
+std::vector<std::string> feed_steps(const std::filesystem::path& server_file);
 
 }  // namespace kestrel::admin

@@ -13,8 +13,8 @@
 #include "tools/admin/file_sender.h"
 #include "tools/admin/manifest_file.h"
 #include "tools/admin/operator_calls.h"
+#include "tools/cli/file_list.h"
 #include "tools/cli/subcommand.h"
-#include "tools/upgrades/ask_daemon.h"
 #include "tools/upgrades/debian_package.h"
 
 namespace kestrel::cli {
@@ -42,7 +42,7 @@ struct Files {
   std::size_t packet_bytes = 1500;
   double share = 0.02;
   std::vector<std::string> channel_names;
-  std::string daemon = "127.0.0.1:7800";
+  FileList received;
   void (Files::*action)() const = nullptr;
 
   CLI::Option* declare_signing(CLI::App& command) {
@@ -78,11 +78,10 @@ struct Files {
     sending->add_option("--channels", channel_names, "Air them on these alone, with commas between")
         ->delimiter(',')
         ->allow_extra_args(false);
-    add("list", &Files::list, "Show the files that a daemon has, or is receiving")
-        ->add_option("--daemon", daemon, "Its address")
-        ->envname("KESTREL_DAEMON")
-        ->capture_default_str();
+    received.declare(app)->callback([this] { action = &Files::list; });
   }
+
+  void list() const { received.print(); }
 
   [[nodiscard]] files::SignedFile signed_now(const std::filesystem::path& path, std::size_t packet) const {
     const settings::RootKey root = settings::read_root_key(root_file);
@@ -133,24 +132,6 @@ struct Files {
                  std::ceil(static_cast<double>(carousel.turn_bytes()) / rate));
     os::catch_stop_signals();
     admin::send_files(config, carousel, share, channels);
-  }
-
-  void list() const {
-    const auto reply = upgrades::ask_daemon(config::HostPort::parse(daemon), {.path = "/v1/files"});
-    if (!reply || !reply->contains("files"))
-      throw InputError(fmt::format("no daemon at {} lists its files without TLS or a token", daemon));
-    if (const std::string problem = reply->at("problem"); !problem.empty())
-      spdlog::warn("No file is being received: {}", problem);
-    for (const nlohmann::json& file : reply->at("files")) {
-      const std::uint64_t bytes = file.at("bytes");
-      const std::uint64_t received = file.at("received_bytes");
-      std::string state = file.at("state");
-      if (state == "receiving")
-        state = fmt::format("{}%", 100 * received / std::max<std::uint64_t>(bytes, 1));
-      if (state == "no_room") state = "no room";
-      fmt::print("{:>7} {:>11} {}{}\n", state, bytes, file.at("name").get<std::string>(),
-                 file.contains("release") ? " (release " + file.at("release").get<std::string>() + ")" : "");
-    }
   }
 
   [[nodiscard]] int run() const {

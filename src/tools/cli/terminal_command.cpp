@@ -164,6 +164,7 @@ struct RunTerminal {
     std::string token_problem;
     attend_until_stopped(*terminal, [&](bool is_live) {
       files.log_changes();
+      upgrades::note_end_of_trial(settings.state_folder);
       if (access.tokens) reload_tokens(*access.tokens, token_problem);
       if (is_live && is_open && lacks_announcement(settings)) announce(gateway.address());
     });

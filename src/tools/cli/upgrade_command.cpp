@@ -6,10 +6,11 @@
 #include "base/config/terminal_config.h"
 #include "base/os/clock.h"
 #include "base/os/stop_signal.h"
-#include "tools/admin/upgrade_steps.h"
+#include "tools/cli/program.h"
 #include "tools/cli/subcommand.h"
 #include "tools/upgrades/daemon_service.h"
 #include "tools/upgrades/installer.h"
+#include "tools/upgrades/upgrade_steps.h"
 
 namespace kestrel::cli {
 namespace {
@@ -56,7 +57,7 @@ struct Upgrade {
     const auto add = [&](const char* name, decltype(step) chosen, const char* summary) {
       CLI::App* command = app.add_subcommand(name, summary)->callback([this, chosen] { step = chosen; });
       command->option_defaults()->always_capture_default();
-      command->add_option("--config", terminal_file, "The feed's terminal.toml");
+      command->add_option("--config", terminal_file, "The feed's terminal.toml")->envname("KESTREL_TERMINAL");
       command->add_option("--state", state_folder, "The daemon's state folder");
       command->add_option("--releases", releases, "Where releases are kept: the daemon's KESTREL_RELEASES");
       command->add_option("--daemon", daemon, "The daemon's address that needs no TLS or token");
@@ -102,7 +103,7 @@ struct Upgrade {
 
   [[nodiscard]] int run() const {
     if (!checked.empty()) {
-      fmt::print("{}", admin::upgrade_steps_text(checked));
+      fmt::print("{}", upgrades::upgrade_steps_text(checked, feeds_upgrade_steps));
       return 0;
     }
     os::catch_stop_signals();

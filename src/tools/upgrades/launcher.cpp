@@ -12,6 +12,7 @@ namespace {
 
 /// A launched program finds the first empty, so it launches no other.
 constexpr const char* kReleasesVariable = "KESTREL_RELEASES";
+/// The folder of releases again, for one that is on trial.
 constexpr const char* kTrialVariable = "KESTREL_ON_TRIAL";
 
 /// Returns if that is this program's release. Throws std::system_error.
@@ -33,7 +34,7 @@ bool launch_trial(const ReleaseFolder& releases, const std::filesystem::path& st
   const std::optional<files::ReleaseNumber> number = releases.on_trial();
   if (!number) return false;
   copy_state_for_trial(state_folder, *number);
-  setenv(kTrialVariable, "1", 1);
+  setenv(kTrialVariable, releases.path().c_str(), 1);
   become(releases, *number);
   return true;
 } catch (const std::system_error& error) {
@@ -63,6 +64,14 @@ void launch_daemon(const std::filesystem::path& state_folder) {
   } catch (const std::system_error& error) {
     spdlog::warn("What a failed release left has not been checked: {}", error.what());
   }
+}
+
+void note_end_of_trial(const std::filesystem::path& state_folder) try {
+  const char* folder = secure_getenv(kTrialVariable);
+  if (folder != nullptr && ReleaseFolder(folder).links_to(files::own_release().number))
+    settle_state(state_folder);
+} catch (const std::system_error&) {
+  return;  // It will be tried again.
 }
 
 void launch_command() {

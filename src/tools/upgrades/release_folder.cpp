@@ -44,6 +44,11 @@ files::ReleaseNumber ReleaseFolder::current() const try {
   return packaged_number();
 }
 
+bool ReleaseFolder::links_to(files::ReleaseNumber number) const {
+  std::error_code none;
+  return read_symlink(path_ / "current", none) == number.text();
+}
+
 std::optional<files::ReleaseNumber> ReleaseFolder::on_trial() const try {
   const os::Descriptor mark = os::open_for_reading(path_ / "trial");
   // Only a writer can hold the lock that this finds, so no other user can revive a trial.

@@ -18,6 +18,7 @@ class ReleaseFolder {
   [[nodiscard]] std::filesystem::path program_of(files::ReleaseNumber number) const;
   /// The one that last passed a trial, unless the packaged one is later.
   [[nodiscard]] files::ReleaseNumber current() const;
+  [[nodiscard]] bool links_to(files::ReleaseNumber number) const;
   /// Only for as long as the process that began the trial lives.
   [[nodiscard]] std::optional<files::ReleaseNumber> on_trial() const;
   /// The packaged one and the later ones that have passed a trial, the latest first.

@@ -1,0 +1,2 @@
+add_executable(read_recording read_recording.cpp)
+target_link_libraries(read_recording kestrel_core kestrel_inspect)
