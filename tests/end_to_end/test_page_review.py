@@ -2,12 +2,13 @@
 
 import signal
 
+import kestrel as library
 import pytest
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.select import Select
 
-from harness import SCHEMA, wait_until
+from harness import SCHEMA, kestrel, wait_until
 from terminal_daemon import Daemon
 from test_current_valuations import with_slow_names
 from test_traders_page import MARKUP, Page
@@ -394,3 +395,32 @@ def test_the_review_needs_no_sideways_scroll_on_a_phone_and_cuts_no_menu(page):
     assert page.run(CUT_MENUS) == []
     table = page.find("#file-table")
     assert table.get_property("scrollWidth") == table.get_property("clientWidth") and "1000000" in table.text
+
+
+def test_a_confirmed_layout_keeps_its_encoding_and_a_file_its_currency(page, feed, tmp_path):
+    def choose(name, quantity):
+        (file := tmp_path / name).write_bytes(f"Papier,Stück\nAAPL,{quantity}\nMSFT,1\n".encode("cp1252"))
+        page.find("#holdings").send_keys(str(file))
+
+    def set_option(name, text):
+        page.run("document.getElementById('options').open = true")
+        page.find(f"[name={name}]").send_keys(text, Keys.TAB)
+        page.run("document.getElementById('options').open = false")
+
+    choose("monday.csv", 1)
+    page.wait_for("is not UTF-8")
+    set_option("encoding", "cp1252")
+    page.confirm("300.00")
+    choose("tuesday.csv", 2)
+    page.shows("400.00")
+    assert page.find("[name=encoding]").get_attribute("value") == ""
+    set_option("currency", "USD")
+    choose("tuesday.csv", 3)
+    page.shows("500.00")
+    assert page.find("[name=currency]").get_attribute("value") == "USD"
+    options = ["--config", feed.terminal_config, "--state", tmp_path / "state"]
+    assert kestrel("value", tmp_path / "tuesday.csv", *options).stdout.startswith("Total 500.00")
+    with library.Terminal(feed.terminal_config, state_folder=tmp_path / "state") as terminal:
+        assert not terminal.portfolio((tmp_path / "tuesday.csv").read_bytes()).value().partial
+        with pytest.raises(library.Refused, match="not UTF-8"):
+            terminal.portfolio("Titre,Quantité\nAAPL,1\n".encode("cp1252"))

@@ -158,6 +158,7 @@ std::string to_toml(const Layout& layout) {
                         toml_string({&layout.separator, 1}));
   }
   if (layout.mark_is_firm) text += "mark_is_firm = true\n";
+  if (!layout.encoding.empty()) text += "encoding = " + toml_string(layout.encoding) + "\n";
   if (layout.repeats) text += layout.repeats->open ? "repeats = \"?\"\n" : "repeats = true\n";
   if (layout.repeated_tables)
     text += fmt::format("repeated_tables = {}\n", layout.repeated_tables->open ? "\"?\"" : "true");
@@ -191,7 +192,7 @@ Layout parse_layout(std::string_view toml) try {
   if (format != kLayoutFormat && format != kOwnerlessFormat)
     throw InputError(
         fmt::format("this release reads layouts with format = {} or {}", kOwnerlessFormat, kLayoutFormat));
-  with_only(&file, {"format", "portfolio", "decimal_mark", "separator", "mark_is_firm", "repeats",
+  with_only(&file, {"format", "portfolio", "decimal_mark", "separator", "mark_is_firm", "encoding", "repeats",
                     "repeated_tables", "required", "signs", "untried", "overrules", "tables", "rows", "lines",
                     "aliases", "sums", "asks", "known"});
   Layout layout{.portfolio = text_at(file.get("portfolio")),
@@ -200,6 +201,7 @@ Layout parse_layout(std::string_view toml) try {
                 .decimal_mark = character_at(file.get("decimal_mark"), ".,", 0),
                 .separator = character_at(file.get("separator"), ",;\t|", ','),
                 .mark_is_firm = node_as<toml::value<bool>>(file.get("mark_is_firm"), "true or false").get(),
+                .encoding = text_at(file.get("encoding")),
                 .required = folded_texts_at(file.get("required")),
                 .signs = folded_texts_at(file.get("signs")),
                 .untried = folded_texts_at(file.get("untried")),

@@ -61,6 +61,7 @@ Sheet read_sheet(csv::TextSource source) {
 
 Sheet read_holdings(csv::TextSource source, const std::string& encoding) {
   Sheet sheet = read_sheet(encoding.empty() ? std::move(source) : csv::decoded(std::move(source), encoding));
+  sheet.encoding = encoding;
   if (sheet.rows.empty()) throw InputError("the file has no holdings");
   return sheet;
 }

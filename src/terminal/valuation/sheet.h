@@ -32,6 +32,7 @@ struct Sheet {
   char separator = ',';
   bool ends_in_break = true;   ///< So its last row is whole.
   bool ends_in_quote = false;  ///< So its last cell is.
+  std::string encoding;        ///< Empty for UTF-8.
 };
 
 /// From a symbol or a name in a holdings file to a key of the feed, or to "cash:" and a currency.
