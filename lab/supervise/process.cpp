@@ -321,7 +321,7 @@ void Process::launch_learner() {
 /// Says whether it is done. Otherwise the wait goes on, or has failed.
 bool Process::await_member(bool done, bool promoting) {
   const std::optional<MemberStatus> sponsor = ask(decision_.sponsor);
-  if (done || (sponsor && sponsor->writes)) sponsored_at_ = world_.now;
+  if (done || still_sponsors(sponsor, *statuses_[decision_.sponsor])) sponsored_at_ = world_.now;
   if (done) began_ = world_.now;
   if (!machine().member || world_.now - sponsored_at_ >= cluster::patience_with(sponsor, promoting) ||
       world_.now - began_ >= kLongestStandstill) {

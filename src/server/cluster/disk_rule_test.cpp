@@ -114,7 +114,8 @@ TEST(DiskRule, ALogThatAnotherServerHoldsTooIsNotCopiedThroughASlowLink) {
   slow.slow_link = true;
   const Decision decision = at_once({slow, among(0b111), among(0b111)}, 1);
   ASSERT_EQ(decision.action, kSeed);
-  expect_failure("through the slow link", [&] { EXPECT_NE(decision.sponsor, 0) << "through the slow link"; });
+  EXPECT_EQ(decision.sponsor, 1);
+  EXPECT_EQ(at_once({slow, holding(1, 2, 2), among(0b111)}, 1).sponsor, 2);
 }
 
 MemberStatus with_three_lineages(MemberStatus status) {
@@ -421,7 +422,7 @@ TEST(DiskRule, ThreeOfFourVotersGoOnThoughTheFifthServerIsSilentToo) {
   });
 }
 
-// The move has taken a off the voters, and its new machine has yet to vote.
+// a was lost and has been moved, and its new machine has yet to vote.
 TEST(DiskRule, TwoOfThreeGoOnWhenOneOfThemHasJustMoved) {
   MemberStatus survivor = failing();
   survivor.voters = among(0b110).voters;

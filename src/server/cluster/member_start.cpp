@@ -172,6 +172,7 @@ void MemberStarter::copy_log(RunningMember& member, StoredLog log, Generation ge
 std::unique_ptr<RunningMember> MemberStarter::join(const MemberStatuses& statuses, std::size_t sponsor) {
   const EtcdProgram program = find_etcd();
   require_current(program, statuses);
+  chosen_sponsor_ = statuses[sponsor].value();
   status_.core()->begin_joining();
   remove_dead_members(sponsor);
   const std::filesystem::path folder = folder_.make_member_folder();
@@ -277,7 +278,7 @@ void MemberStarter::await(RunningMember& member, std::string_view goal, std::opt
     if (sponsor && !restart_in_doubt_) restart_in_doubt_ = hasten_announcement(member);
     const std::optional<MemberStatus> heard = sponsor ? links_.ask(*sponsor) : std::nullopt;
     if (heard && !promoting) judge_link(member, *sponsor, os::local_now() - began);
-    if (!sponsor || (heard && heard->writes)) sponsored = os::local_now();
+    if (!sponsor || still_sponsors(heard, chosen_sponsor_)) sponsored = os::local_now();
     require(os::local_now() - sponsored < patience_with(heard, promoting),
             failure + "its sponsor cannot write");
     require(os::local_now() - progressed < kProgressPatience, failure + "it makes no progress");

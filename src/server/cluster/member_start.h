@@ -55,6 +55,7 @@ class MemberStarter {
   SupervisorLinks& links_;
   OwnStatus& status_;
   std::stop_token stop_;
+  MemberStatus chosen_sponsor_;
   bool restart_in_doubt_ = false;  ///< No member has answered since a learner was started again.
 };
 

@@ -127,6 +127,9 @@ struct MemberStatus {
   /// While its member runs, or once surveyed if its disk holds all of it. Only what the rule reads is sent.
   std::optional<Memory> memory;
   std::optional<std::size_t> heard_through;  ///< Not sent. The server that passed this on, across a cut link.
+
+  /// In which it last voted, or zero without a memory.
+  [[nodiscard]] Generation generation() const { return memory ? memory->generation : 0; }
 };
 
 /// By each server's place in the list. Empty where a supervisor did not answer.

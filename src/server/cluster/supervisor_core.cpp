@@ -43,6 +43,10 @@ Duration patience_with(const std::optional<MemberStatus>& sponsor, bool promotin
   return promoting && (!sponsor || sponsor->phase == Phase::kVoting) ? kPromotionPatience : kSponsorPatience;
 }
 
+bool still_sponsors(const std::optional<MemberStatus>& sponsor, const MemberStatus& chosen) {
+  return sponsor && sponsor->writes && sponsor->generation() == chosen.generation();
+}
+
 SupervisorCore::SupervisorCore(std::string name, const Promise& promised, bool follows_lists,
                                const Memory& remembered)
     : name_(std::move(name)),

@@ -35,6 +35,9 @@ struct Survey {
 /// commit, and a member that left then would take the quorum with it.
 Duration patience_with(const std::optional<MemberStatus>& sponsor, bool promoting);
 
+/// Whether the sponsor still writes in the generation in which it was `chosen`.
+bool still_sponsors(const std::optional<MemberStatus>& sponsor, const MemberStatus& chosen);
+
 /// Carry out each decision before asking for the next, and report its steps in the order of the calls below.
 /// If a step fails, end the member and call stopped().
 class SupervisorCore {

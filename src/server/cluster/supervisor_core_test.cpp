@@ -87,6 +87,17 @@ TEST_F(SupervisorCoreTest, RemembersWhomItHasTrustedAndThatItsSeatMayBeGone) {
   EXPECT_EQ(core_.memory().member, 0);
 }
 
+TEST_F(SupervisorCoreTest, SponsorsNobodyOnceItWritesInAnotherGeneration) {
+  vote_in(4);
+  core_.wrote(false, {});
+  const MemberStatus chosen = core_.status();
+  EXPECT_TRUE(still_sponsors(core_.status(), chosen));
+  stop();
+  vote_in(5);
+  core_.wrote(false, {});
+  EXPECT_FALSE(still_sponsors(core_.status(), chosen));
+}
+
 TEST_F(SupervisorCoreTest, AnExcuseEndsWithTheOutage) {
   const auto third_is_excused = [&] {
     MemberStatuses statuses(3);
