@@ -32,7 +32,7 @@ They also need no operator beside empty disks. A promise now changes the stop th
 |---|---|
 | Let any proved majority seed, and remove no silent voter | The study built it. With one server under repair, any reboot of another needs an operator, and for five the model fails. |
 | Take the memory for exact, as the study's prototype did | The model loses a generation in three steps (`MEMORY_UNWARNED`). A copy can have every version that its server applied, and lack the removal of c that it had only acknowledged. Then a and c go on, and later b goes on with a's old disk. |
-| Have the leader warn half of the voters before it removes a voter | Chosen. It costs one round of calls. At first it asked for a quorum besides the one that leaves, so a fourth server could not be removed beside a crash, which a test on real servers showed. |
+| Have the leader warn a quorum before it removes a voter | Chosen. It costs one round of calls. A test on real servers showed that a fourth server could then not leave beside a crash, so half of the voters do for a server that the list has dropped. Half for any removal fails in the model once a list grows (`MEMORY_HALF_WARNED`). |
 | Note in the log which voters each server remembers | Not built. The same set of voters can come twice, and five servers would need a second mechanism. |
 | Know a copy by its inodes and times | Not built. A file system that is rolled back keeps them. |
 | Let a seed be tried again though its seeder is silent | Not built. That seeder may still run, and a server that has rebooted with an old disk would join it. Refusing such joiners trades one stop for another. |

@@ -35,9 +35,9 @@ Every stop had two spoiled disks, but for [the last voter of three](bugs/old-cop
 With aimed faults, one of 10,000 stories of three servers ended in "two histories", and rightly: a copy beside an empty disk had hidden a generation that acknowledged nothing, and a copy from that one was later put back.
 The judge now allows that stop after such a seed alone.
 
-**Open: a slow return.** Seed 19,746 of three servers fails the demand for progress, alone among 20,000, and all 20,000 of five pass. A server is joining as the generation ends, and is cut off while
+**A slow return.** Seed 19,746 of three servers failed the demand for progress, alone among 20,000, and all 20,000 of five pass. A server is joining as the generation ends, and is cut off while
 its sponsor seeds the next. The other two go on, but it is still joining 30 s after the mending. `MemberStarter::await` asks only whether the sponsor writes, so by its code it gives up after 90 s without progress.
-It should give up once the sponsor's lineage has changed. That was neither built nor tried on real servers.
+It now gives up once the sponsor writes in another generation.
 
 A story of three servers takes about 2 ms, and one of five about 4 ms.
 

@@ -1,4 +1,4 @@
-# A restart forgets which channels a dead relay leaves out (open)
+# A restart forgets which channels a dead relay leaves out
 
 **Found by** a model tester. It came with [the rule that every destination must vouch](one-destination-vouched-for-all.md).
 
@@ -6,6 +6,6 @@
 
 **Cause.** Only a relay's answers name its channels. One that has not answered is taken to need them all, which is the safe side.
 
-**No fix was tried.** Servers could keep those channels on disk. One that was off while the relay gained a channel would then acknowledge that channel without it.
+**Fix.** Servers keep those channels on disk, and tell each other. One that was off while the relay gained a channel would acknowledge that channel without it, so a relay is excused only where all agree.
 
-**Test.** `test_a_dead_relay_stops_only_its_own_channel_after_a_restart` is a strict expected failure.
+**Test.** `test_a_dead_relay_stops_only_its_own_channel_after_a_restart`.

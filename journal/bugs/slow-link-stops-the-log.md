@@ -16,7 +16,7 @@ A fixed time for each learner would have made large logs evict each other. In on
 
 **Cost.** Where every link is too slow, the leadership moves about three times in 30 s.
 
-**Left.** A server may never join over a link that the log fills. If all members stop anyway, the best log must still be copied through its server's link.
+**Left.** A server may never join over a link that the log fills. If all members stop anyway, the best log must still be copied through its server's link, unless another disk holds it too.
 `DiskRule.ALogThatAnotherServerHoldsTooIsNotCopiedThroughASlowLink` is the expected failure of that.
 
 **Tests.** `test_a_leader_with_a_slow_link_gives_way` and `DiskRule.AServerWithASlowLinkJoinsLast`.

@@ -9,4 +9,4 @@ The feed is also healthy while a full link refuses every batch, though the statu
 
 **No fix was tried.** A lower threshold would bring more handovers that do not help.
 
-**Tests.** `Uplinks.OneThatLosesJustUnderATenthGivesWayToABetterOne` and `FeedHealth.IsBadWhileEveryBatchIsRefused` are strict expected failures.
+**Tests.** `Uplinks.OneThatLosesJustUnderATenthGivesWayToABetterOne` is a strict expected failure. Refusals [now count](../remaining-stops.md) against the health.

@@ -175,10 +175,10 @@ void Process::call_roll() {
   warning_ = {core().memory().generation, {reach.term, reach.index}, member};
   voters_to_leave_ = all.count() - 1;
   world_.tell(self_, "removes " + name_of(*chosen));
-  then(&Process::warn_half);
+  then(&Process::warn_quorum);
 }
 
-void Process::warn_half() {
+void Process::warn_quorum() {
   if (!machine().member) return fail("the member has ended");
   std::size_t warned = 0;
   for (const Seat& seat : machine().member->applied.seats) {
@@ -188,7 +188,7 @@ void Process::warn_half() {
     };
     if (seat.votes && seat.member != warning_.member && call(self_, seat.server, request)) ++warned;
   }
-  if (2 * warned < voters().latest.count()) return begin_asking();
+  if (warned < cluster::majority_of(voters().latest.count())) return begin_asking();
   then(&Process::remove_silent);
 }
 

@@ -44,7 +44,7 @@ class Process {
   void await_probe();
   void after_probe();
   void call_roll();
-  void warn_half();
+  void warn_quorum();
   void remove_silent();
   void await_removal();
   void begin_asking();

@@ -94,6 +94,7 @@ def test_each_part_of_the_rule_is_needed(tmp_path, flaw, failures):
         ("MEMORY MEMORY_BLIND SERVERS=3 STEPS=3", "leader.generation"),
         ("MEMORY MEMORY_OF_ANY SERVERS=3 STEPS=3", "leader.generation"),
         ("MEMORY MEMORY_UNWARNED SERVERS=3 STEPS=3", "leader.generation"),
+        ("MEMORY MEMORY_HALF_WARNED SERVERS=3 STEPS=2 CHANGES=1", "leader.voters"),
         ("MEMORY MEMORY_KEEPS_SEAT SERVERS=3 STEPS=3", "leader.generation"),
         ("MEMORY MEMORY_ANY_SEEDER SERVERS=3 STEPS=3", "leader.voters"),
         ("MEMORY MEMORY_UNSPONSORED SERVERS=3 STEPS=3", "leader.generation"),

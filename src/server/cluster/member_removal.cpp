@@ -18,7 +18,7 @@ bool MemberRemoval::remove(etcd_log::EtcdClient& leader, etcd_log::MemberId memb
     if (count_voters(members) <= std::max(voters_to_leave.value_or(0), kFewestVoters)) return false;
     const Generation generation = status_.core()->memory().generation;
     const Warning warning{generation, {status->header().term(), status->applied_index()}, member};
-    if (voters_to_leave && !warn_half(members, warning)) return false;
+    if (voters_to_leave && !warn_enough(members, warning)) return false;
   }
   if (!leader.remove(member, kMembershipTimeout)) return false;
   // A disk learns that a removal is committed only along with the next entry.
@@ -26,7 +26,7 @@ bool MemberRemoval::remove(etcd_log::EtcdClient& leader, etcd_log::MemberId memb
   return true;
 }
 
-bool MemberRemoval::warn_half(const etcd::MemberListResponse& members, const Warning& warning) {
+bool MemberRemoval::warn_enough(const etcd::MemberListResponse& members, const Warning& warning) {
   std::vector<std::future<std::optional<MemberStatus>>> answers;
   for (const etcd::Member& member : members.members()) {
     if (member.is_learner() || member.id() == warning.member) continue;
@@ -36,7 +36,12 @@ bool MemberRemoval::warn_half(const etcd::MemberListResponse& members, const War
   std::size_t warned = 0;
   for (auto& answer : answers)
     warned += answer.get().value_or(MemberStatus()).phase == Phase::kVoting ? 1 : 0;
-  return 2 * warned >= count_voters(members);
+  // A former server's own vote may be needed for its removal. Half of the voters meet every majority of a
+  // list that had it.
+  const config::ServerList list = status_.get().list;
+  const etcd::Member* stray = find_stray(members, {.members = list.servers, .revision = list.revision});
+  const bool has_left = stray != nullptr && stray->id() == warning.member;
+  return 2 * warned >= count_voters(members) + (has_left ? 0 : 1);
 }
 
 }  // namespace kestrel::cluster

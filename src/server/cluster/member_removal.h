@@ -15,7 +15,7 @@ class MemberRemoval {
 
   /// For a learner, or a member whose own server asks. It never leaves fewer than kFewestVoters.
   bool remove(etcd_log::EtcdClient& leader, etcd_log::MemberId member) { return remove(leader, member, {}); }
-  /// For one whose server may not know. It first warns half of the voters, of whom so many must remain.
+  /// For one whose server may not know. It first warns a quorum of the voters, of whom so many must remain.
   bool dismiss(etcd_log::EtcdClient& leader, etcd_log::MemberId member, std::size_t voters_to_leave) {
     return remove(leader, member, voters_to_leave);
   }
@@ -23,8 +23,7 @@ class MemberRemoval {
  private:
   bool remove(etcd_log::EtcdClient& leader, etcd_log::MemberId member,
               std::optional<std::size_t> voters_to_leave);
-  /// Every majority has one of them.
-  bool warn_half(const etcd::MemberListResponse& members, const Warning& warning);
+  bool warn_enough(const etcd::MemberListResponse& members, const Warning& warning);
 
   OwnStatus& status_;
   ListKeeper& others_;

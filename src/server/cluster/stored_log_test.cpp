@@ -177,9 +177,10 @@ TEST(StoredLog, ADamagedDatabaseNeverGivesAWrongEntry) {
   cluster.crash(0);
   const Bytes sound = os::read_file(database);
   std::mt19937 random(1);  // NOLINT(cert-msc*): the same damage in every run
+  const std::size_t used = as_text(sound).find_last_not_of('\0') + 1;  // etcd 3.5 adds 16 MB of zeros.
   int noticed = 0;
   for (int trial = 0; trial < 300; ++trial) {
-    const std::size_t offset = random() % sound.size();
+    const std::size_t offset = random() % used;
     overwrite(database, offset, std::string(1, static_cast<char>(~sound[offset])));
     try {
       const StoredLog log = read_stored_log(member);

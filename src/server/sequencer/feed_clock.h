@@ -26,7 +26,7 @@ class FeedClock {
   /// Clocks that are this close agree.
   static constexpr Duration kAgreement = std::chrono::milliseconds(250);
   /// How long a start waits for the clocks beyond a majority.
-  static constexpr Duration kStartWait = std::chrono::seconds(5);
+  static constexpr Duration kStartWait = std::chrono::seconds(3);
   /// A step back waits out a heartbeat that was held up.
   static constexpr Duration kBackWait = std::chrono::seconds(2);
   /// Another time must last as long as the present one has, within these limits, before it is believed.

@@ -50,6 +50,7 @@
  *   MEMORY_BLIND     a disk need not hold what its server remembers
  *   MEMORY_OF_ANY    they need not be voters, nor include all voters
  *   MEMORY_UNWARNED  a voter is removed without a warning
+ *   MEMORY_HALF_WARNED half of the voters are enough to warn, as they are for a server that the list has dropped
  *   MEMORY_KEEPS_SEAT  a server that has its own member removed still counts as a voter
  *   MEMORY_ANY_SEEDER  they may have promised a later generation to one of the rest
  *   MEMORY_UNSPONSORED a seeder does not note whom it promotes
@@ -213,6 +214,12 @@ inline forget(set) {
 #define forget(set) skip
 #endif
 
+#ifdef MEMORY_HALF_WARNED
+#define TO_WARN ((COUNT(last) + 1) / 2)
+#else
+#define TO_WARN ((COUNT(last) + 1 + ((one & names[latest]) != 0)) / 2)
+#endif
+
 /* Its own supervisor asks, or the operator, or the leader that finds it silent. */
 inline remove() {
   choose_one(leader.voters);
@@ -227,8 +234,8 @@ inline remove() {
 #ifdef MEMORY_UNWARNED
   :: skip
 #else
-  :: choose(other, last & ~one, (COUNT(last) + 1) / 2);
-     if :: 2 * COUNT(other) < COUNT(last) -> steps = STEPS + 1 :: else fi;
+  :: choose(other, last & ~one, TO_WARN);
+     if :: COUNT(other) < TO_WARN -> steps = STEPS + 1 :: else fi;
      d_step { EACH { if :: HAS(one, each) -> warned[each] = other :: else fi }; skip }
 #endif
   fi;
