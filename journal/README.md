@@ -13,6 +13,7 @@ Start with [the job and the baseline](job-and-baseline.md), then [the flat disks
 | [servers-in-the-log](servers-in-the-log.md) | Change the list of servers by one name at a time, in one commit, once a majority have stored the last. |
 | [supervisor-core](supervisor-core.md) | Keep the state and decisions of a supervisor in a core, and run that against modelled disks and a modelled etcd. |
 | [memory](memory.md) | Prove a disk after a crash by a record in the machine's memory, and let a majority of proved voters go on. |
+| [remaining-stops](remaining-stops.md) | Say of each stop of the feed how it was cured, why it cannot be, or what was tried. |
 | [servers-own-authority](servers-own-authority.md) | Have the servers trust an authority of their own, with the feed's key and a random name, and draw it anew to shut former servers out. |
 | [what-a-backup-must-not-decide](what-a-backup-must-not-decide.md) | Keep secrets out of backups, take serials from the clock, and ask for the channels and deadlines that a backup cannot know. |
 | [sites-under-load](sites-under-load.md) | Have the kernel drop a member's dead links, start a learner again after its snapshot, and stop probing a quorum that has stopped. |
@@ -247,7 +248,6 @@ A file stays under the first heading if it left anything open, though later work
 - [One destination vouched for all, and earlier air for later](bugs/one-destination-vouched-for-all.md)
 - [Writes that raced through several servers ended on an older value](bugs/racing-writes-end-on-the-older.md)
 - [A renewal of the secrets strands terminals that were off](bugs/renewal-strands-sleeping-terminals.md)
-- [A restart forgets which channels a dead relay leaves out](bugs/restart-forgets-a-relays-channels.md)
 - [`reunite` took a stale state for whole](bugs/reunion-of-a-stale-state.md)
 - [Anybody who reaches a relay's port can use up its rate](bugs/stranger-floods-a-relay.md)
 - [Loads and drafts took cells that had strayed or been spoilt](bugs/strayed-and-spoilt-cells.md)
@@ -545,6 +545,7 @@ A file stays under the first heading if it left anything open, though later work
 - [The manual's rebuild is refused on a feed with witnesses](bugs/rebuild-refuses-witnesses.md)
 - [`recover` discards the log of a distant site that has a quorum](bugs/recover-overruns-distant-quorum.md)
 - [A rehearsal airs an encrypted feed's records in the clear, without a word](bugs/rehearsal-airs-clear.md)
+- [A restart forgets which channels a dead relay leaves out](bugs/restart-forgets-a-relays-channels.md)
 - [A relay reports success while its outputs fail](bugs/relay-ignores-its-outputs.md)
 - [A relay on a group skips the channels after an unheard one](bugs/relay-skips-later-channels.md)
 - [A relay vouches for channels that it does not repeat](bugs/relay-vouches-for-other-channels.md)
