@@ -5,8 +5,13 @@
 
 namespace kestrel::page_codec {
 
+/// Texts have passed the room that their caller gave them.
+struct TooMuchText : std::exception {};
+
 class FlatValues {
  public:
+  /// From now on set() throws TooMuchText past this many characters.
+  void limit_text(std::size_t characters) { most_characters_ = characters; }
   /// Adds cells without values, and returns the first of them.
   std::size_t add(std::size_t count) {
     cells_.resize(cells_.size() + count);
@@ -20,6 +25,7 @@ class FlatValues {
                     Kind::kText};
     characters_ += text;
     if (last != 0) characters_ += last;
+    if (characters_.size() > most_characters_) throw TooMuchText();
   }
 
   [[nodiscard]] std::size_t size() const { return cells_.size(); }
@@ -52,6 +58,7 @@ class FlatValues {
 
   std::vector<Cell> cells_;
   std::string characters_;
+  std::size_t most_characters_ = SIZE_MAX;
 };
 
 }  // namespace kestrel::page_codec

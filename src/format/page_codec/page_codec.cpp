@@ -23,9 +23,10 @@ Bytes PageCodec::encode(const ColumnRefs& columns, const Column* keys) const {
   return std::move(encode_all({&page, 1}).front());
 }
 
-void PageCodec::decode(std::span<const ByteView> pages, std::span<std::vector<Column>> columns) const {
+void PageCodec::decode(std::span<const ByteView> pages, std::span<std::vector<Column>> columns,
+                       std::size_t most_text) const {
   for (std::size_t done = 0; done < pages.size();)
-    done += read_pages(*model_, pages.subspan(done), columns.subspan(done), vectors_);
+    done += read_pages(*model_, pages.subspan(done), columns.subspan(done), most_text, vectors_);
 }
 
 void PageCodec::read_rows(std::span<const WantedRow> wanted, FlatValues& values) const {

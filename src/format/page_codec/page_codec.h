@@ -53,7 +53,9 @@ class PageCodec {
 
   /// Replaces `columns` with every row.
   void decode(ByteView page, std::vector<Column>& columns) const { decode({&page, 1}, {&columns, 1}); }
-  void decode(std::span<const ByteView> pages, std::span<std::vector<Column>> columns) const;
+  /// Throws TooMuchText as soon as those that it decodes together have over `most_text` characters.
+  void decode(std::span<const ByteView> pages, std::span<std::vector<Column>> columns,
+              std::size_t most_text = SIZE_MAX) const;
   /// The cells must exist and have no values. They get none from a slot past a page's end.
   void read_rows(std::span<const WantedRow> wanted, FlatValues& values) const;
   /// It is quickest for pages whose rows were coded in order.

@@ -215,13 +215,14 @@ class Scanner {
 }  // namespace
 
 std::size_t read_pages(const PageModel& model, std::span<const ByteView> pages,
-                       std::span<std::vector<Column>> columns, Vectors vectors) {
+                       std::span<std::vector<Column>> columns, std::size_t most_text, Vectors vectors) {
   const std::size_t texts_in_each = std::ranges::count(model.textual, true) * kSlotsPerPage;
   const std::size_t count = std::min(pages.size(), kMostTextsAtOnce / (texts_in_each + 1) + 1);
   std::vector<PageLayout> layouts(count);
   std::vector<WholePage> modelled;
   std::vector<SegmentJob> jobs;
   FlatValues texts;
+  texts.limit_text(most_text);
   texts.reserve(count * texts_in_each);
   for (std::size_t at = 0; at < count; ++at) {
     PageLayout& layout = layouts[at];

@@ -8,7 +8,7 @@ namespace kestrel::page_codec {
 
 /// Decodes every row of some leading pages, at least one, and returns how many.
 std::size_t read_pages(const PageModel& model, std::span<const ByteView> pages,
-                       std::span<std::vector<Column>> columns, Vectors vectors);
+                       std::span<std::vector<Column>> columns, std::size_t most_text, Vectors vectors);
 
 // PageCodec's calls of the same names describe these.
 

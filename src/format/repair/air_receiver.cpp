@@ -76,6 +76,7 @@ void AirReceiver::receive(ByteView datagram, Instant arrival, const OnBlock& on_
     return take(*packet, arrival, on_block, on_row);
   }
   if (held_.empty() && (!may_hold || flow != Flow::kSeals)) return take(*packet, arrival, on_block, on_row);
+  if (held_.empty()) held_bodies_.reserve(std::min(last_held_bytes_ * 5 / 4, most_held_bytes_));
   held_.push_back({packet->id, static_cast<std::uint32_t>(held_bodies_.size()),
                    static_cast<std::uint32_t>(packet->body.size()), arrival});
   Writer(held_bodies_).raw(packet->body);
@@ -95,6 +96,7 @@ bool AirReceiver::passes_over(ByteView enciphered, bool may_hold) {
 void AirReceiver::flush(const OnBlock& on_block, const OnRow& on_row) {
   const std::vector<Held> held = std::exchange(held_, {});
   const Bytes bodies = std::exchange(held_bodies_, {});
+  if (!held.empty()) last_held_bytes_ = bodies.size();
   const auto packet_of = [&](const Held& each) {
     return wire::AirPacket{each.id, ByteView(bodies).subspan(each.at, each.size), channel_};
   };

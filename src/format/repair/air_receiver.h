@@ -76,6 +76,7 @@ class AirReceiver {
   BulkReceiver bulk_;
   std::vector<Held> held_;
   Bytes held_bodies_;
+  std::size_t last_held_bytes_ = 0;
   /// Only seals name their feed, so other packets are told by these tags.
   std::optional<std::uint8_t> own_sender_;
   std::optional<std::uint8_t> foreign_sender_;

@@ -60,6 +60,7 @@ ByteView StreamBuffer::read(Position at, std::size_t size, Bytes& scratch) const
     const ByteView rest = chunk != chunks_.end() ? ByteView(*chunk->second).subspan(at - start)
                                                  : ByteView(lone_rows_.at(at - in_row)).subspan(in_row);
     if (scratch.empty() && rest.size() >= size) return rest.first(size);
+    scratch.reserve(size);
     Writer(scratch).raw(rest.first(std::min(rest.size(), size - scratch.size())));
     at += std::ssize(rest);
   }

@@ -23,6 +23,9 @@ void StreamDecoder::copy_before(Position end, const StreamDecoder& other) {
 }
 
 Position StreamDecoder::first_missing(Position from) const {
+  // Every packet asks, and seldom is there a hole.
+  if (!present_.empty() && from >= present_.rbegin()->lower())
+    return std::max(from, present_.rbegin()->upper());
   const auto found = present_.find(from);
   return found == present_.end() ? from : found->upper();
 }

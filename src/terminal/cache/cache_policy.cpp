@@ -253,8 +253,10 @@ void CachePolicy::cut_reports() {
     // In a flood, a snapshot's reports evict the pages that the next one then waits for, while it holds its
     // own.
     if (!is_ample && flood_.is_on() && has_room_for_all()) give_up_costly_holds(section);
+    // Where no group stays cached, eviction frees a report before further cuts would have gained much.
+    const bool is_passing = (groups_with_room() & groups_of(section)) == 0;
     is_ample ? cutters_[section].rest()
-             : cutters_[section].cut_some(spare_through(section, Keep::kForSnapshotsAndRepair));
+             : cutters_[section].cut_some(spare_through(section, Keep::kForSnapshotsAndRepair), is_passing);
     trim(section);
   }
 }

@@ -9,6 +9,8 @@ constexpr std::size_t kMostLogBytes = kSlotsPerPage * sizeof(std::int64_t);
 constexpr std::size_t kColumnsAtOnce = 384;
 /// As much as the largest page has.
 constexpr std::size_t kMostTextBytes = kSlotsPerPage * kMaxRecordBytes;
+/// Pages decode several times quicker side by side, but only decoding shows how much text they have.
+constexpr std::size_t kMostTextAtOnce = kMostTextBytes / 8;
 
 void log_edit(Bytes& log, const Edit& edit) {
   Writer out(log);
@@ -38,13 +40,6 @@ void PageEditor::apply(std::size_t page, const Edit& edit) {
   if (pages_[page].log.size() >= kMostLogBytes * layout_.fields(group_).size()) open({&page, 1});
 }
 
-/// As many as are sure to fit, whatever they turn out to hold.
-std::size_t PageEditor::pages_at_once() const {
-  if (group_ == kKeyGroup) return kMostTextBytes / (kSlotsPerPage * kMaxKeyBytes);
-  const auto is_textual = [&](FieldIndex field) { return layout_.textual(field); };
-  return std::ranges::any_of(layout_.fields(group_), is_textual) ? 1 : pages_.size();
-}
-
 void PageEditor::decode(std::span<const std::size_t> places) {
   if (full_) {
     for (const std::size_t place : places) pages_[place] = {.left_out = true};
@@ -52,7 +47,8 @@ void PageEditor::decode(std::span<const std::size_t> places) {
   }
   std::vector<PageImage> images;
   for (const std::size_t place : places) images.push_back(images_[place]);
-  for (std::size_t at = 0; std::vector<Column> & columns : reader_.columns(images)) {
+  const std::size_t most_text = places.size() > 1 ? kMostTextAtOnce : SIZE_MAX;
+  for (std::size_t at = 0; std::vector<Column> & columns : reader_.columns(images, most_text)) {
     const std::size_t place = places[at++];
     pages_[place].columns = std::move(columns);
     const Bytes log = std::exchange(pages_[place].log, {});
@@ -81,9 +77,13 @@ void PageEditor::open(std::span<const std::size_t> places) {
   add(first_edited_.value());
   std::ranges::for_each(places, add);
   for (std::span<const std::size_t> left = closed; !left.empty();) {
-    const std::size_t count = std::min(left.size(), pages_at_once());
-    decode(left.first(count));
-    left = left.subspan(count);
+    const std::size_t count = std::min(left.size(), pages_at_once_);
+    try {
+      decode(left.first(count));
+      left = left.subspan(count);
+    } catch (const page_codec::TooMuchText&) {
+      pages_at_once_ = (count + 3) / 4;
+    }
   }
 }
 

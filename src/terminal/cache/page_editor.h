@@ -40,8 +40,7 @@ class PageEditor {
     bool rows_moved = false;
   };
 
-  [[nodiscard]] std::size_t pages_at_once() const;
-  /// Decodes some pages, and applies their logs.
+  /// Decodes some pages, and applies their logs. Throws TooMuchText for several that have, and does nothing.
   void decode(std::span<const std::size_t> places);
   /// Does that for those that still need it, after the first page that was edited.
   void open(std::span<const std::size_t> places);
@@ -58,7 +57,8 @@ class PageEditor {
   std::vector<Page> pages_;
   std::optional<std::size_t> first_edited_;
   std::size_t text_bytes_ = 0;
-  bool full_ = false;  ///< A page has been left out, so no more are decoded.
+  std::size_t pages_at_once_ = SIZE_MAX;  ///< As far as their text has been found to allow.
+  bool full_ = false;                     ///< A page has been left out, so no more are decoded.
 };
 
 }  // namespace kestrel::core

@@ -83,7 +83,8 @@ std::vector<Column>& PageReader::columns(const PageImage& page) const {
   return columns;
 }
 
-std::vector<std::vector<Column>> PageReader::columns(std::span<const PageImage> pages) const {
+std::vector<std::vector<Column>> PageReader::columns(std::span<const PageImage> pages,
+                                                     std::size_t most_text) const {
   std::vector<std::vector<Column>> all;
   for (const PageImage& page : pages)
     all.push_back(page.coded.empty() ? columns(page) : std::vector<Column>());
@@ -91,7 +92,7 @@ std::vector<std::vector<Column>> PageReader::columns(std::span<const PageImage> 
     std::vector<ByteView> coded;
     for (const std::size_t at : places) coded.push_back(pages[at].coded);
     std::vector<std::vector<Column>> decoded(coded.size());
-    models_[model].codec.value().decode(coded, decoded);
+    models_[model].codec.value().decode(coded, decoded, most_text);
     for (std::size_t at = 0; at < places.size(); ++at) all[places[at]] = std::move(decoded[at]);
   }
   return all;

@@ -15,11 +15,9 @@ constexpr double kWeightOfReport = 1.0 / 256;
 
 }  // namespace
 
-void RingCutter::cut_if_due(Version version) {
+void RingCutter::cut_if_due(Version version, std::size_t due_bytes) {
   const ReportRing::Entry& entry = ring_.at(version);
-  if (entry.remains &&
-      (entry.groups == 0 || ring_.received_bytes() - entry.cut_at < ring_.memory_bytes() / kDueDivisor))
-    return;
+  if (entry.remains && (entry.groups == 0 || ring_.received_bytes() - entry.cut_at < due_bytes)) return;
   budget_ -= kCostOfCut + (entry.remains ? std::ssize(*entry.remains) : entry.record.size);
   const double weight = entry.remains || entry.groups == 0 ? 0 : kWeightOfReport;
   chunks_in_report_ *= 1 - weight;
@@ -29,14 +27,15 @@ void RingCutter::cut_if_due(Version version) {
   });
 }
 
-void RingCutter::cut_some(Version through) {
+void RingCutter::cut_some(Version through, bool seldom) {
+  const std::size_t due_bytes = ring_.memory_bytes() / (seldom ? 1 : kDueDivisor);
   const std::uint64_t arrived = ring_.received_bytes() - std::exchange(paid_for_, ring_.received_bytes());
   budget_ = std::min<std::int64_t>(budget_, 0) + kLeastBudget +
             kBudgetForEachByte * static_cast<std::int64_t>(arrived);
-  while (budget_ > 0 && ring_.tail() < through) cut_if_due(ring_.tail() + 1);
+  while (budget_ > 0 && ring_.tail() < through) cut_if_due(ring_.tail() + 1, due_bytes);
   for (Version left = ring_.tail() - ring_.start(); budget_ > 0 && left > 0; --left) {
     swept_ = (swept_ >= ring_.start() && swept_ < ring_.tail() ? swept_ : ring_.start()) + 1;
-    cut_if_due(swept_);
+    cut_if_due(swept_, due_bytes);
   }
 }
 

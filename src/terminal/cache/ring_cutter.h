@@ -13,7 +13,8 @@ class RingCutter {
   RingCutter(ReportRing& ring, const PageCache& pages) : ring_(ring), pages_(pages) {}
 
   /// Cuts the reports up to `through` that are due, as far as the budget goes. Throws FormatError.
-  void cut_some(Version through);
+  /// If `seldom`, it frees a little less for much less work.
+  void cut_some(Version through, bool seldom = false);
   /// Call in its place while memory is ample, so that no budget is saved up.
   void rest() { paid_for_ = ring_.received_bytes(); }
   /// Whether the reports have lately had so few chunks that cuts free little.
@@ -22,7 +23,7 @@ class RingCutter {
  private:
   static constexpr double kFewestChunks = 2;
 
-  void cut_if_due(Version version);
+  void cut_if_due(Version version, std::size_t due_bytes);
 
   ReportRing& ring_;
   const PageCache& pages_;

@@ -309,6 +309,7 @@ void TrackedItems::suspect(Section section) {
 
 void TrackedItems::revalidate(const wire::WindowFrame& window) {
   const Section section = section_of(window.group);
+  if (suspect_at_[section] == 0) return;
   const auto end = static_cast<PageNumber>(window.first_page + window.spans.size());
   std::vector<ItemCopy> copies;
   for (const auto [group, id] : lacking(window.group, record_id(window.first_page, 0), record_id(end, 0))) {
