@@ -52,6 +52,12 @@ bool PageReader::learn(const Schema& schema, const wire::ModelFrame& frame) {
   return is_new;
 }
 
+std::size_t PageReader::lasting_bytes() const {
+  std::size_t bytes = words_bytes_;
+  for (const Model& model : models_) bytes += model.newest && model.codec ? model.codec->memory_bytes() : 0;
+  return bytes;
+}
+
 bool PageReader::has_old_models() const {
   return std::ranges::any_of(models_, [](const Model& model) { return model.in_use && !model.newest; });
 }

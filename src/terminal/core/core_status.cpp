@@ -54,6 +54,8 @@ CoreStatus status_of(const HeardChannels& channels, const AnswerGate& gate, Inst
   status.gaps = feed.gaps().gaps();
   status.gaps_abandoned = feed.gaps().gaps_abandoned();
   status.contradictions = feed.contradictions();
+  status.planned_cache_bytes = channels.planned_cache_bytes();
+  status.least_cache_bytes = channels.least_cache_bytes();
   if (const Commit* head = channels.head()) {
     status.version = head->version;
     status.time = head->time;
@@ -62,7 +64,6 @@ CoreStatus status_of(const HeardChannels& channels, const AnswerGate& gate, Inst
   }
   for (const HeardChannel& channel : channels) {
     add_counts(channel, status);
-    status.planned_cache_bytes = std::max(status.planned_cache_bytes, channel.tuner().beacon().cache_bytes);
     status.reads_completed += channel.reads().completions();
     if (!channel.tuner().held())
       status.next_version_due = std::max(status.next_version_due, channel.tuner().next_version_due());

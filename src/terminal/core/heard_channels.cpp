@@ -240,6 +240,21 @@ std::size_t HeardChannels::memory_bytes() const {
   return bytes;
 }
 
+std::size_t HeardChannels::planned_cache_bytes() const {
+  std::size_t bytes = 0;
+  for (const Tuner* tuner : tuners_) bytes = std::max(bytes, tuner->beacon().cache_bytes);
+  return bytes;
+}
+
+// The servers size their models by the link, and a new one must not stop the terminals that they plan for.
+std::size_t HeardChannels::least_cache_bytes() const {
+  std::size_t bytes = 0;
+  for (const Tuner* tuner : tuners_) {
+    if (const LocalCache* cache = tuner->cache()) bytes += kLeastRoom + cache->reader().lasting_bytes();
+  }
+  return std::min(bytes, planned_cache_bytes());
+}
+
 void HeardChannels::fit(Instant now) {
   for (std::size_t before = SIZE_MAX;;) {
     share_out();

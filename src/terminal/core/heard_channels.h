@@ -39,6 +39,10 @@ class HeardChannels final : FeedListener {
   [[nodiscard]] Duration longest_cycle(ChannelSet channels) const;
   [[nodiscard]] std::uint32_t key_serial() const { return key_serial_; }
   [[nodiscard]] std::size_t memory_bytes() const;
+  /// The largest that any channel is planned for.
+  [[nodiscard]] std::size_t planned_cache_bytes() const;
+  /// For the models heard so far and the least room of each channel, but never more than is planned for.
+  [[nodiscard]] std::size_t least_cache_bytes() const;
 
   [[nodiscard]] FollowedFeed& feed() { return feed_; }
   [[nodiscard]] const FollowedFeed& feed() const { return feed_; }

@@ -35,6 +35,26 @@ TEST(SmallCache, KeepsAWatchThatFitsAndRefusesOneThatWouldTakeItPastItsLimit) {
   EXPECT_EQ(rig.pending.condition, core::Condition::kRefused);
 }
 
+/// The figure that follows these words in a refusal.
+std::size_t size_after(std::string_view words, const core::Pending& refusal) {
+  EXPECT_EQ(refusal.condition, core::Condition::kRefused) << refusal.reason;
+  return std::stoul(refusal.reason.substr(refusal.reason.find(words) + words.size()));
+}
+
+TEST(SmallCache, NamesASizeInWhichARefusedWatchFits) {
+  Rig rig(loaded_store(2000), kSmallCacheBytes);
+  rig.run(10s);
+  const core::ReadId refused = rig.terminal->open(watch_of(1000));
+  rig.run(15s);
+  ASSERT_FALSE(rig.await(refused, 0s));
+  rig.settings.cache_bytes = size_after("about ", rig.pending);
+  EXPECT_LT(rig.settings.cache_bytes, 4 * kSmallCacheBytes);
+  rig.power_on();
+  const core::ReadId watch = rig.terminal->open(watch_of(1000));
+  EXPECT_LE(most_held(rig, 15s), rig.settings.cache_bytes);
+  EXPECT_TRUE(rig.await(watch, 1s)) << rig.pending.reason;
+}
+
 TEST(SmallCache, GivesUpTheReserveOfAWatchThoughItLacksThePagesOfItsKeys) {
   Rig rig(noisy_store(3000, 280), 500'000);
   rig.loss = 0;
@@ -169,6 +189,30 @@ TEST_F(LargeModels, ASmallCacheKeepsItsLimitBesideThem) {
   const std::size_t most = most_held(rig, 20s);
   ASSERT_LE(most, kSmallCacheBytes * 5 / 4);
   expect_failure("over its limit", [&] { EXPECT_LE(most, kSmallCacheBytes) << "over its limit"; });
+}
+
+TEST(ModelsBeyondTheCache, HaveReadsRefusedWithASizeInWhichTheyEnd) {
+  Rig rig(LongKeys::market(10), 4'000'000);
+  rig.settings.refuses_small_cache = true;
+  const auto read_with = [&](std::size_t cache_bytes) {
+    rig.settings.cache_bytes = cache_bytes;
+    rig.power_on();
+    rig.run(20s);
+    return rig.read({.prefix = LongKeys::series(3), .limit = 2}, 60s).has_value();
+  };
+  ASSERT_FALSE(read_with(kSmallCacheBytes));
+  const std::size_t least = size_after("at least ", rig.pending);
+  EXPECT_EQ(least, rig.status().least_cache_bytes);
+  EXPECT_TRUE(read_with(least)) << rig.pending.reason;
+  EXPECT_LE(most_held(rig, 5s), least);
+}
+
+TEST(ModelsBeyondTheCache, StopNoTerminalThatTheFeedPlansFor) {
+  Rig rig(LongKeys::market(10), kSmallCacheBytes);
+  rig.settings.refuses_small_cache = true;
+  rig.power_on();
+  rig.run(20s);
+  EXPECT_TRUE(rig.read({.prefix = LongKeys::series(3), .limit = 2}, 60s)) << rig.pending.reason;
 }
 
 /// Can leave out the reports of the first section. The other section's then wait for them.

@@ -6,6 +6,13 @@ namespace {
 /// A watch's reserve may take this part of the cache before any removal has called for it.
 constexpr std::size_t kSpareDivisor = 8;
 
+/// So much of its reserve is a watch's own. Without room for that, it is refused rather than left to wait for
+/// the air after each removal.
+std::size_t least_reserve(const Query& query) {
+  constexpr std::size_t kKeys = 8;
+  return query.watch ? std::min(query.limit, kKeys) : 0;
+}
+
 }  // namespace
 
 void CurrentRead::hold(LocalCache& cache, std::vector<Entry*> entries, std::vector<Entry*> reserve) {
@@ -29,12 +36,13 @@ void CurrentRead::subscribe(TrackedKeys& keys, std::optional<KeyRange> range) {
 std::size_t CurrentRead::reserve_size(LocalCache& cache) const {
   if (!query().watch || cache.policy().has_room_for_all()) return reserve_wanted_;
   const std::size_t affordable = cache.capacity() / kSpareDivisor / TrackedKeys::kRecordBytes;
-  return std::max(reserve_wanted_, std::min({affordable, kSlotsPerPage, most_spare_}));
+  return std::max(
+      {least_reserve(query()), reserve_wanted_, std::min({affordable, kSlotsPerPage, most_spare_})});
 }
 
 bool CurrentRead::give_up_spare(const LocalCache& cache) {
   const std::size_t size = std::min(reserve_.size(), most_spare_);
-  if (size <= reserve_wanted_) return false;
+  if (size <= std::max(least_reserve(query()), reserve_wanted_)) return false;
   // Until its records came, it could not tell how large they are.
   const std::size_t key_bytes = std::max(cache.bytes_per_key(), TrackedKeys::kRecordBytes);
   most_spare_ = std::min(size / 2, cache.capacity() / kSpareDivisor / key_bytes);
@@ -44,8 +52,8 @@ bool CurrentRead::give_up_spare(const LocalCache& cache) {
 
 bool CurrentRead::halve_reserve() {
   const std::size_t size = std::min(reserve_.size(), most_reserve_);
-  if (size == 0) return false;
-  most_reserve_ = size / 2;
+  if (size <= least_reserve(query())) return false;
+  most_reserve_ = std::max(size / 2, least_reserve(query()));
   scanned_at_.reset();
   return true;
 }
