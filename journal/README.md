@@ -35,6 +35,7 @@ Start with [the job and the baseline](job-and-baseline.md), then [the flat disks
 | [valued-groups](valued-groups.md) | Keep all that a valuation reads, and let no total wait for a name that is only shown. | |
 | [log-of-rows](log-of-rows.md) | Keep pages in the rows that brought them, and work sums out only for a hole. `wide` fell from 2.1% of a core to 1.9%, which misses the aim of 1.5%. | |
 | [waiting-snapshots](waiting-snapshots.md) | Cap the reports that a waiting snapshot holds, and take records back from their pages' own versions. A scan of all of `market` now ends. | |
+| [least-cache](least-cache.md) | Refuse a cache without room beside the models, and a watch that cannot keep its reserve. No saving was deleted. | |
 | [recoding](recoding.md) | Recode pages whenever that keeps others in the cache. `wide` at 30,000 updates a second fell from 0.56 s to 0.03, and a burst from 2.1 s to 0.6. | When to recode, by ring-cuts |
 | [ring-cuts](ring-cuts.md) | Cut from old reports the chunks whose pages have aired again, and recode only in bursts. A market that only just fits fell from 5 or 6% of a core to 1.4%. | Where prices are recoded, by terminal-costs |
 | [price-stall](price-stall.md) | Let prices pass slower calls, and wake on the reports' socket. Their longest wait in an overload fell from 4.75 s to 0.39. | What it left, by terminal-costs |
