@@ -25,6 +25,10 @@ So replication, repair, checkpoints, backups, seats and the archive needed no ch
 Two faults were found by reading. A search for an ISIN matched its trades, and a terminal that did not hear them could not call any total by ISIN complete. Searches now pass over tapes.
 An append was routed by the tape's name and its entry by its key, so with a channel for `tape:A#` the acknowledgement waited for the wrong channel. It now has its entries' prefix for a key.
 
+A model tester then showed a wrong answer. If a restore's first new entries had expired before a follower returned, 5 withdrawn and 12 lost were told as 7 lost.
+The entries alone cannot tell that from a restart of all servers. A third notice, "unknown", would have changed every interface and still left the desk to guess.
+So each lineage's first append also lists a record with no values, which stays. A follower reads it when the lineage changes. It costs one key for each tape and lineage.
+
 ## Measurements
 
 These are single runs on three cores, which one server, the daemon, the publisher and the follower shared. The link had 40 Mbit/s. Each batch had a quote, an addition and an append.
@@ -45,4 +49,3 @@ The follower lost none, with a delay of 37 ms and 61 ms at 99%. A second one rea
 ## What stands in the way
 
 Expired entries still air their old values, within that share of their channel. The servers plan the air for a tape's pages as for any others.
-A follower that is away across a restore, for longer than the tape keeps, is told only the difference of the numbers.

@@ -135,6 +135,14 @@ def test_a_restore_withdraws_entries_and_gives_no_id_twice(make_feed, tmp_path):
         (new,) = append(1)
         assert number_of(new) == 3 and new != gone[0]
         assert take_until(tape, lambda update: update.answer) == [("withdrawn", 3), (new, {})]
+        feed.kill()
+        kept = answered(lambda: feed.start().redis().xadd(TAPE, {"volume": 1}))
+        assert take_until(tape, lambda update: update.answer) == [(kept, {})], "a restart takes nothing back"
+        *_, last = (feed.redis().xadd(TAPE, {"volume": 1}, maxlen=1) for _ in range(5))
+        wait_until(lambda: len(terminal.scan(TAPE)) == 4, "one entry, and where three lineages began")
+        for after, notices in [(gone[-1], [("lost", 6), ("withdrawn", 3)]), (saved[0], [("lost", 7)])]:
+            away = terminal.tape(TAPE, [], after=after)
+            assert take_until(away, lambda update: update.answer) == [*notices, (last, {})]
 
 
 def test_a_tape_needs_a_channel_and_goes_on_while_it_moves_to_another(make_feed):
@@ -155,7 +163,7 @@ def test_a_tape_needs_a_channel_and_goes_on_while_it_moves_to_another(make_feed)
         ids += publisher.publish(append={TAPE: [{"volume": 1}]}).ids
         assert [entry for entry, _ in take_until(tape, lambda update: update.position == ids[-1])] == ids
         assert [number_of(entry) for entry in ids] == list(range(1, len(ids) + 1))
-        assert feed.servers[0].status()["channels"][2]["records"] == len(ids)
+        assert feed.servers[0].status()["channels"][2]["records"] == len(ids) + 1
         command("add-channel", "half", f"{TAPE}#z", *settings)
         with pytest.raises(library.Refused, match="divides"):
             publisher.publish(append={TAPE: [{"volume": 0}]})

@@ -13,8 +13,9 @@ inline namespace record {
 namespace {
 
 constexpr char kBeforeId = '#';
-/// The sign before it, and two of the longest numbers with their letters and the dash.
-constexpr std::size_t kMostIdBytes = 44;
+constexpr char kMarkOfOpening = '!';
+/// The signs before it, and two of the longest numbers with their letters and the dash.
+constexpr std::size_t kMostIdBytes = 45;
 
 std::optional<std::uint64_t> part_of_id(std::string_view digits) {
   std::uint64_t number = 0;
@@ -67,10 +68,19 @@ std::string entry_key(std::string_view tape, TapeId id) {
   return key;
 }
 
+KeyRange entry_range(std::string_view tape) {
+  return {entry_key(tape, {}), range_of_prefix(entry_prefix(tape)).upper};
+}
+
+std::string opening_key(std::string_view tape, TapeId first) {
+  return entry_key(tape, first).insert(tape.size() + 1, 1, kMarkOfOpening);
+}
+
 TapeId id_in_key(std::string_view key) {
   const std::size_t sign = key.find(kBeforeId);
-  const std::optional<TapeId> id = id_in_text(key.substr(sign + 1), 1);
-  if (id && entry_key(key.substr(0, sign), *id) == key) return *id;
+  const bool is_opening = key.substr(sign + 1).starts_with(kMarkOfOpening);
+  const std::optional<TapeId> id = id_in_text(key.substr(sign + (is_opening ? 2 : 1)), 1);
+  if (id && (is_opening ? opening_key : entry_key)(key.substr(0, sign), *id) == key) return *id;
   throw InputError(fmt::format("the key {} lies among a tape's entries, and is not one", in_quotes(key)));
 }
 

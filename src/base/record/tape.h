@@ -34,7 +34,12 @@ void check_tape_name(std::string_view name);
 std::string entry_prefix(std::string_view tape);
 /// These keys sort as the ids do.
 std::string entry_key(std::string_view tape, TapeId id);
-/// Throws InputError if the key is no entry's.
+/// The keys of all its entries.
+KeyRange entry_range(std::string_view tape);
+/// A record with no values keeps the id of each lineage's first entry for good, so that a follower can tell
+/// what a restore took back from what has expired since. These keys sort before the entries.
+std::string opening_key(std::string_view tape, TapeId first);
+/// Throws InputError if the key is neither of those.
 TapeId id_in_key(std::string_view key);
 
 /// Those that carry nothing but tapes.

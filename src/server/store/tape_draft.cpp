@@ -29,7 +29,7 @@ TapeDraft::Ends& TapeDraft::ends_of(std::string_view tape, Step& step) const {
   if (const auto found = tapes_.find(tape); found != tapes_.end())
     return step.tapes.insert(*found).first->second;
   effort_.spend(kEffortOfFindingEnds);
-  const KeyRange range = range_of_prefix(entry_prefix(tape));
+  const KeyRange range = entry_range(tape);
   Ends ends{.oldest = {lineage_, 1}};
   if (const std::optional<std::string_view> last = last_key_in(stores_, range))
     ends = {first_entry_in(stores_, range).value(), id_in_key(*last), id_in_key(*last)};
@@ -41,7 +41,7 @@ TapeId TapeDraft::after(TapeId id, std::string_view tape, const Ends& ends) cons
   const TapeId next{id.lineage, id.number + 1};
   const std::string key = entry_key(tape, next);
   if (stores_.has(key)) return next;
-  return first_entry_in(stores_, {key, range_of_prefix(entry_prefix(tape)).upper}).value();
+  return first_entry_in(stores_, {key, entry_range(tape).upper}).value();
 }
 
 void TapeDraft::check_correction(ValueView corrects, std::string_view tape, const Ends& ends) const {
@@ -71,6 +71,7 @@ CommandResult TapeDraft::append(const CommandView& command, Step& step) const {
     value.copy_to(entry.fields.emplace_back(field, Value()).second);
   });
   step.commands.push_back(entry);
+  if (id.lineage != ends.newest.lineage) step.commands.push_back({.key = opening_key(tape, id)});
   ends.newest = id;
   for (bool first = true; ends.oldest < id && id.number - ends.oldest.number >= kept; first = false) {
     if (!first && caught_up_ + step.caught_up == kMostCaughtUpInVersion) break;

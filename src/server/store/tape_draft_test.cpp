@@ -52,7 +52,7 @@ struct Tapes : testing::Test {
 
   [[nodiscard]] Ids kept(std::string_view tape = "tape:A") const {
     Ids ids;
-    store::walk_keys(stores, range_of_prefix(entry_prefix(tape)),
+    store::walk_keys(stores, entry_range(tape),
                      [&](std::string_view key, ChannelIndex /*channel*/, RecordId /*id*/) {
                        ids.push_back(id_in_key(key).text());
                        return true;
@@ -85,6 +85,9 @@ TEST_F(Tapes, NumbersGoOnAcrossLineagesAndEntriesOfEachExpire) {
   EXPECT_THAT(kept(), ElementsAre("10-3", "11-4", "11-5"));
   EXPECT_THAT(commit({{append(1), append(1)}}, 2), ElementsAre("11-6", "11-7"));
   EXPECT_THAT(kept(), ElementsAre("11-7"));
+  for (const TapeId first : {TapeId{9, 1}, TapeId{10, 3}, TapeId{11, 4}})
+    EXPECT_TRUE(stores.has(opening_key("tape:A", first)));
+  EXPECT_EQ(stores.record_count(), 4);
 }
 
 TEST_F(Tapes, ALongOneShrinksInStepsAndLeavesNoPagesBehind) {

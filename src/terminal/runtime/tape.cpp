@@ -25,6 +25,15 @@ std::optional<TapeId> first_id_in(const Answer& answer) {
 struct Tape::Inner {
   /// Until it has a place, it asks only which key follows another.
   [[nodiscard]] Request window() const {
+    if (seeks_fork) {
+      return {.fields = std::vector<std::string>(),
+              .prefix = entry_prefix(request.tape),
+              .limit = 1,
+              .after = opening_key(request.tape, {place.value().lineage, UINT64_MAX}),
+              .end = entry_range(request.tape).lower,
+              .flat = true,
+              .channels = request.channels};
+    }
     return {.fields = place ? request.fields : std::vector<std::string>(),
             .prefix = entry_prefix(request.tape),
             .limit = place ? limit : 1,
@@ -59,6 +68,14 @@ struct Tape::Inner {
     watch.reset();
   }
 
+  /// Whether the entries that follow are of a later lineage, and it has yet to learn where that began.
+  [[nodiscard]] bool needs_fork(const Answer& answer) const {
+    const TapeId before = place.value();
+    const std::size_t rows = answer.table.rows();
+    return rows > 0 && before.number > 0 && id_in_key(answer.table.key(rows - 1)).lineage != before.lineage &&
+           (fork.after != before.lineage || fork.seen_in != answer.stamp.lineage);
+  }
+
   /// Moves on past the entries that it gives. They have no hole, so a notice comes before them all.
   TapeUpdate take(Answer answer) {
     const RecordTable held = std::move(answer.table);
@@ -82,10 +99,12 @@ struct Tape::Inner {
     if (!ids.empty()) place = ids.back();
     const std::uint64_t due = before.number + 1;
     const std::uint64_t came = ids.empty() ? due : ids.front().number;
+    const bool has_forked = !ids.empty() && ids.front().lineage != before.lineage && before.number > 0;
+    const std::uint64_t resumed = std::min({due, came, has_forked ? fork.number : due});
     return {.progress = {.records_held = ids.size(), .records_wanted = ids.size()},
             .answer = std::move(answer),
-            .lost = came - std::min(came, due),
-            .withdrawn = due - std::min(came, due),
+            .lost = came - resumed,
+            .withdrawn = due - resumed,
             .position = place.value().text()};
   }
 
@@ -105,7 +124,7 @@ struct Tape::Inner {
         told_cause = update->progress.cause;
         return TapeUpdate{update->progress};
       }
-      earlier_watch.reset();
+      if (!seeks_fork) earlier_watch.reset();
       if (const std::vector<Omission>& left_out = update->answer->left_out; !left_out.empty()) {
         watch.reset();
         throw Refused(fmt::format("{} is on the channel {}, which is {}", request.tape,
@@ -113,6 +132,17 @@ struct Tape::Inner {
       }
       if (!place) {
         seek_start(first_id_in(*update->answer));
+        continue;
+      }
+      if (std::exchange(seeks_fork, false)) {
+        const TapeId first = first_id_in(*update->answer).value_or(TapeId{0, UINT64_MAX});
+        fork = {place.value().lineage, update->answer->stamp.lineage, first.number};
+        watch.reset();
+        continue;
+      }
+      if (needs_fork(*update->answer)) {
+        seeks_fork = true;
+        renew_watch();
         continue;
       }
       TapeUpdate taken = take(std::move(*update->answer));
@@ -128,6 +158,13 @@ struct Tape::Inner {
   runtime::TapeEnd end;
   std::optional<TapeId> start;
   std::optional<TapeId> place;  ///< The last entry that has been given.
+  /// The number at which the first lineage after one began, in the history of another.
+  struct Fork {
+    Lineage after = 0;
+    Lineage seen_in = 0;
+    std::uint64_t number = 0;
+  } fork;
+  bool seeks_fork = false;
   std::size_t limit = kMostEntriesAtOnce;
   std::optional<Watch> watch;
   /// Keeps the entries that arrive meanwhile, whatever the cache drops, until `watch` has them.
@@ -156,6 +193,7 @@ std::optional<TapeUpdate> Tape::next(const Wait& wait) try {
 
 void Tape::go_back(const std::string& position) try {
   inner_->place = position.empty() ? inner_->start : id_of_position(position);
+  inner_->seeks_fork = false;
   inner_->told_cause.reset();
   inner_->renew_watch();
 } catch (const InputError& error) {
