@@ -54,3 +54,11 @@ A feed that declares nothing is now read as 150 ms, which gives it the fifth tha
 
 A standby hears the air, so it could go on making sums over its predecessor's rows. That would cost about 0.4 s of air in place of 3 s, and spare the last terminal in a hundred.
 It needs a further kind of stream, and a terminal that keeps two generations of decoders in one cache.
+
+## What now stands in the way
+
+- **`memo`** has no slack in its coding: by arithmetic its letters and times hold 180 MB, and their pages take 181. The rest of the air protects prices, whose targets come first.
+- **From power-on** the median is one turn, 65 s. For its first 9 s a terminal cannot use the long sums, which take rows from before it listened. So a burst in that time costs up to 7 s more.
+- **`memo-ragged`** took 57.8 s at the median and 60.4 at p99, in one real run of 148 reads with no kill. Old values take 9.6% of its air.
+- **`registry`** took 5.5 and 6.9 s, in one real run of 205 reads. In the grid its pages get 57 MB of the cache. About 3 go to reports, 2 to the pages' tables and chunks, and 2 to models, reads and reception.
+  By arithmetic, thin sums for its keys and links would save 0.3 s, and a repair window of 6 s in place of 17 another 0.5. Both give up protection, and neither was tried.

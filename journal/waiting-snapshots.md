@@ -52,3 +52,16 @@ Two tests of snapshots in 256 and 290 KB began to abort once the quick stream ha
 | Give up repair's windows first | Both still aborted. |
 | A quick disk that alone is beyond the cache keeps its former share of sums, so that its turn is no longer than before | One passed. |
 | The receiver gives up what it can spare before a snapshot is ended | By itself, the same one passed. With the row above, both did. |
+
+## Two more ways to need old values
+
+We then ran the audit again, once, with splits and no faults of servers. One of the lossless terminal's 2,088 calls aborted. Its snapshot began 16 s after power-on,
+with a cycle of 10 to 15 s, and met a batch of 25,000 records on a link of 4 Mbit/s. We did not trace that read. But a cache that holds the market should hardly need old values,
+so we looked for the ways in which it does, and a test showed each of these.
+
+| Cause | Fix |
+|---|---|
+| A page that first came just after a snapshot's version was replaced at every later airing. The snapshot then needed the old values of every version since, and not only of the first few. | A cache with room keeps that page too. |
+| While reports queue at the sender, pages overtake them. Only a terminal of several channels put those aside. With one channel they replaced pages that could be read, so a read waited for the queue and a snapshot needed old values. | Such a page now waits for its reports, if it would replace a cached one. |
+
+The second changed nothing in the grid's bursts on `wide` and `memo`.

@@ -167,10 +167,12 @@ bool CachePolicy::admits(const wire::PageFrame& frame) const {
   const Version turn = has_lately_evicted(tidied_)
                            ? disks_.versions_in(disks_.longest_turn(frame.group) + kUsualPageLag)
                            : CachedPage::kMostVersion;
+  // One that came after a snapshot's version needs fewer old values than any later airing.
+  const bool has_room = !holds_.empty() && !has_lately_evicted(tidied_) && has_room_for_all();
   return std::ranges::none_of(old, [&](const CachedPage& cached) {
     const auto needs_old = [&](Version hold) {
       return hold >= std::max(holds_from_[section], old_pages_from_[section]) &&
-             pages_.version_of(frame.group, cached) <= hold && hold < frame.version &&
+             (has_room || pages_.version_of(frame.group, cached) <= hold) && hold < frame.version &&
              hold < cached.version + turn;
     };
     return cached.version > frame.version || (!cached.suspect && (frame.version < rings_[section].resumed() ||

@@ -199,9 +199,16 @@ void Tuner::take_frame(const wire::Frame& frame, const wire::Block& block) {
   if (!puts_off(frame, block.arrival)) take_values(frame, block.arrival);
 }
 
+bool Tuner::overtakes_queue(const wire::Frame& frame) const {
+  const auto* page = std::get_if<wire::PageFrame>(&frame);
+  return page != nullptr && page->version > latest_sent() + cache_->disks().versions_in(kLongestHold) &&
+         page->group < cache_->layout().group_count() &&
+         cache_->pages().usable(page->group, record_id(page->page, page->first_slot)) != nullptr;
+}
+
 bool Tuner::puts_off(const wire::Frame& frame, Instant arrival) {
   const Version of_frame = version_of_values(frame).value_or(0);
-  if (of_frame <= ceiling_ || !is_unbroken(arrival)) return false;
+  if ((of_frame <= ceiling_ && !overtakes_queue(frame)) || !is_unbroken(arrival)) return false;
   early_.push(frame, of_frame, arrival);
   while (early_.memory_bytes() > settings_.cache_bytes / kEarlyPagesDivisor)
     take_values(early_.pop().frame(), arrival);
@@ -210,7 +217,7 @@ bool Tuner::puts_off(const wire::Frame& frame, Instant arrival) {
 
 void Tuner::take_early_pages(Instant now) {
   const auto is_due = [&](const WaitingFrames::Waiting& early) {
-    return early.version <= ceiling_ || now - early.arrival > kLongestEarliness;
+    return early.version <= std::min(ceiling_, latest_sent()) || now - early.arrival > kLongestEarliness;
   };
   while (!early_.empty() && is_due(early_.oldest())) take_values(early_.pop().frame(), now);
 }

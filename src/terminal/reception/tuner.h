@@ -53,7 +53,7 @@ class Tuner {
   void set_short_of_time(bool is_short);
   /// Applies the reports up to this version, and from now on holds back later ones, with their pages.
   void set_ceiling(Version ceiling, Instant now);
-  /// Gives the cache the pages that the ceiling held back, as far as their reports have now been applied.
+  /// Gives the cache the pages that were put off, as far as their reports have now been applied.
   /// Throws FormatError.
   void take_early_pages(Instant now);
   /// Its part of the terminal's memory. That is all of it until this is called.
@@ -142,6 +142,8 @@ class Tuner {
   void take_beacon(const wire::BeaconFrame& beacon, Instant arrival);
   void take_model(const wire::ModelFrame& model, Instant arrival);
   void take_deferred();
+  /// Whether it would replace a cached page while its reports still queue at the sender.
+  [[nodiscard]] bool overtakes_queue(const wire::Frame& frame) const;
   /// Says whether it has put a page or rows aside, since the cache would lose what it can still read by them.
   bool puts_off(const wire::Frame& frame, Instant arrival);
   void take_values(const wire::Frame& frame, Instant arrival);
@@ -192,7 +194,7 @@ class Tuner {
   WaitingFrames deferred_;  ///< Those that a read needs, whose model has not come.
   Version ceiling_ = kNever;
   std::optional<Version> held_;
-  WaitingFrames early_;  ///< Those of versions past the ceiling.
+  WaitingFrames early_;  ///< Those of versions past the ceiling, or past the reports.
   std::uint64_t old_lineage_blocks_ = 0;
 };
 
