@@ -137,11 +137,4 @@ void make_reversible(const Layout& layout, const Forms& forms, CellList& edits) 
   chooser.subtract_numbers();
 }
 
-void make_reversible(const Layout& layout, const Forms& forms, std::span<Edit> edits,
-                     std::span<const Value> previous) {
-  CellList list(edits, previous);
-  make_reversible(layout, forms, list);
-  std::ranges::transform(list.cells, edits.begin(), [&](const EditCell& cell) { return list.edit_of(cell); });
-}
-
 }  // namespace kestrel::report_codec

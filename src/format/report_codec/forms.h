@@ -15,9 +15,4 @@ struct Forms {
   GroupSet whole = 0;
 };
 
-/// Turns absolute edits into differences and masks, wherever that takes less air than their values and their
-/// old values would. `previous` has what each edit replaces.
-void make_reversible(const Layout& layout, const Forms& forms, std::span<Edit> edits,
-                     std::span<const Value> previous);
-
 }  // namespace kestrel::report_codec

@@ -86,7 +86,7 @@ TEST_F(EditForms, TextsThatRepeatStayWholeAndSoDoTheNumbersBesideThem) {
 
 TEST_F(EditForms, AnyMaskCanBeReadWithoutTheOthers) {
   for (RecordId id = 0; id < kCount; ++id) edit(id, kText, drawn(5 + id % 9), drawn(5 + id % 9));
-  make_reversible(Layout(schema), {}, changes.edits, previous);
+  decode_report(schema, encode_report(schema, changes, previous), changes);
   const Bytes coded = encode_changes(schema, changes);
   for (const Edit& expected : changes.edits) {
     std::vector<Edit> found;

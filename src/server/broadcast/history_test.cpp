@@ -5,7 +5,7 @@
 #include <random>
 #include <set>
 
-#include "format/report_codec/forms.h"
+#include "format/report_codec/plain_piece.h"
 #include "format/report_codec/undo_codec.h"
 #include "format/wire/frames.h"
 #include "server/store/test_support.h"
@@ -115,7 +115,9 @@ class OldValues : public testing::Test {
     store::Planner planner(store);
     planner.add({.commands = made});
     auto [changes, previous] = planner.plan();
-    report_codec::make_reversible(Layout(store.schema()), forms, changes.edits, previous);
+    CellList list(changes.edits, previous);
+    report_codec::make_reversible(Layout(store.schema()), forms, list);
+    std::ranges::transform(list.cells, changes.edits.begin(), std::bind_front(&CellList::edit_of, &list));
     const Replaced replaced = store.apply(changes);
     history.committed(store.schema(), Layout(store.schema()), store.version(), {changes, replaced},
                       {100, 100}, now);
