@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "format/repair/window_code.h"
+#include "server/broadcast/row_window.h"
 
 namespace kestrel::broadcast {
 
@@ -19,7 +20,8 @@ struct RepairPlan {
 
 class RepairSource {
  public:
-  RepairSource(std::size_t row_bytes, Instant now) : buffer_(row_bytes, 0), credited_(now) {}
+  RepairSource(std::size_t row_bytes, Instant now)
+      : row_bytes_(row_bytes), rows_(row_bytes), credited_(now) {}
 
   /// Takes the next bytes that have been sent. The first may be at any offset.
   void add(wire::StreamOffset offset, ByteView bytes, Instant committed);
@@ -32,14 +34,17 @@ class RepairSource {
   std::size_t short_sums(const RepairPlan& plan, std::size_t rows, std::size_t usual);
   /// The first row of the short sums, which take the last few blocks, back to this offset at least.
   [[nodiscard]] std::uint64_t short_from(wire::StreamOffset from) const;
-  [[nodiscard]] Bytes sum(const repair::RowSum& rows) const { return repair::sum_rows(buffer_, rows); }
+  /// Its window must end where this one does.
+  [[nodiscard]] Bytes sum(const repair::RowSum& rows) const;
   /// The class of the next packet over the whole window.
   std::uint8_t next_class() { return static_cast<std::uint8_t>(made_++ % window_.classes); }
 
  private:
   void choose_classes(const RepairPlan& plan);
 
-  repair::StreamBuffer buffer_;
+  std::size_t row_bytes_;
+  RowWindow rows_;  ///< The last is zero beyond the window's end.
+  std::uint64_t end_row_ = 0;
   std::deque<std::pair<Instant, wire::StreamOffset>> starts_;  ///< Of the reports in the window.
   wire::RepairWindow window_;
   double most_bytes_ = 0;  ///< Of the window.

@@ -52,6 +52,10 @@ std::uint64_t ReportJournal::logged_from(Version version) const {
 const ReportJournal::Entry* ReportJournal::from(Version version) const {
   // The sender asks for each packet, and nearly always for a report that has yet to come.
   if (entries_.empty() || version > entries_.back().version) return nullptr;
+  // Its versions follow each other, unless it has been given a gap.
+  const Version back = entries_.back().version - version;
+  if (back < entries_.size() && entries_[entries_.size() - 1 - back].version == version)
+    return &entries_[entries_.size() - 1 - back];
   return &*std::ranges::lower_bound(entries_, version, {}, &Entry::version);
 }
 

@@ -22,8 +22,9 @@ constexpr Duration kLongestChainedInterval = std::chrono::milliseconds(100);
 /// Most of the overhead of a larger block grows with its size, so sharing would delay reports and save
 /// little.
 constexpr std::size_t kPacketsOfAnEfficientBlock = 32;
-/// Fewer are made before another thread would have woken.
-constexpr std::size_t kSumsInTask = 24;
+/// Fewer are made before another thread would have woken. A long sum's rows have mostly left the caches.
+constexpr std::size_t kShortSumsInTask = 12;
+constexpr std::size_t kLongSumsInTask = 2;
 /// Over a second's. A report that goes unheard for longer is known to need a replay by that alone.
 constexpr std::size_t kMostBlockEnds = 1024;
 
@@ -172,7 +173,8 @@ std::vector<Bytes> ReportSender::make_sums(const wire::RepairFrame& frame, wire:
     }
   }
   std::vector<Bytes> datagrams(wanted.size());
-  const std::size_t tasks = wanted.size() / kSumsInTask + 1;
+  const std::size_t tasks =
+      wanted.size() / (sums.flow == wire::Flow::kLongSums ? kLongSumsInTask : kShortSumsInTask) + 1;
   maker_.share_work(tasks, [&](std::size_t task) {
     for (std::size_t at = task; at < wanted.size(); at += tasks) {
       const Bytes row = repair_[sums.packets[at].section].sum(wanted[at]);

@@ -14,10 +14,8 @@ class RowWindow {
 
   [[nodiscard]] std::size_t size() const { return end_ - first_; }
   /// The newest has the age 1.
-  [[nodiscard]] std::span<std::uint8_t> row_of_age(std::size_t age) {
-    const std::size_t place = end_ - age;
-    return std::span(blocks_[place / kRowsInBlock]).subspan(place % kRowsInBlock * row_bytes_, row_bytes_);
-  }
+  [[nodiscard]] std::span<std::uint8_t> row_of_age(std::size_t age) { return row_at(blocks_, end_ - age); }
+  [[nodiscard]] ByteView row_of_age(std::size_t age) const { return row_at(blocks_, end_ - age); }
 
   /// Gives the new row, which is all `filler`.
   std::span<std::uint8_t> add(std::uint8_t filler) {
@@ -34,6 +32,11 @@ class RowWindow {
 
  private:
   static constexpr std::size_t kRowsInBlock = 64;
+
+  template <typename Blocks>
+  auto row_at(Blocks& blocks, std::size_t place) const -> decltype(std::span(blocks.front())) {
+    return std::span(blocks[place / kRowsInBlock]).subspan(place % kRowsInBlock * row_bytes_, row_bytes_);
+  }
 
   std::size_t row_bytes_;
   std::deque<Bytes> blocks_;
