@@ -15,6 +15,7 @@ class PublisherService final : public resp::FeedService {
   [[nodiscard]] std::uint64_t lapses() const override { return node_.forwarder.lapses(); }
   [[nodiscard]] Instant last_lapse() const override { return node_.forwarder.last_lapse(); }
   [[nodiscard]] publishers::Pace pace() const override { return node_.forwarder.pace(); }
+  [[nodiscard]] Duration commit_time() const override { return node_.log.commit_time(); }
   std::unique_ptr<resp::PublishStream> open_stream(publishers::ClosedTest closed) override;
   void read(std::function<void(const store::ChannelStores*)> reader) override;
   [[nodiscard]] const loads::LoadState& loads() const override { return node_.state_machine.loads(); }

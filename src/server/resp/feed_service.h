@@ -40,6 +40,8 @@ class FeedService {
   /// When it last found that.
   [[nodiscard]] virtual Instant last_lapse() const = 0;
   [[nodiscard]] virtual publishers::Pace pace() const = 0;
+  /// How long a small write to the log has lately taken.
+  [[nodiscard]] virtual Duration commit_time() const { return {}; }
   virtual std::unique_ptr<PublishStream> open_stream(ClosedTest closed) = 0;
   /// Calls `reader` once, from any thread, with a store that holds every batch acknowledged before this
   /// call, or with null if this server cannot vouch for that. The store is good for that call alone.

@@ -30,9 +30,10 @@ std::optional<std::size_t> largest_result_in(const Receipt& receipt) {
   return largest;
 }
 
-std::size_t load_of_command(const Work& work, const publishers::Pace& pace) {
+std::size_t load_of_command(const Work& work, const FeedService& feed) {
+  const Duration span = kPipelineSpan + std::min(kCommitsInAnswer * feed.commit_time(), kMostAddedSpan);
   const auto waiting =
-      static_cast<std::size_t>(static_cast<double>(pace.commands_per_second) * seconds(kPipelineSpan));
+      static_cast<std::size_t>(static_cast<double>(feed.pace().commands_per_second) * seconds(span));
   const std::size_t if_uncoupled = work.batch.is_train ? sizeof(Work) : 0;
   return std::min(std::max(work.schema->fields.size() * kLoadOfField, if_uncoupled),
                   kPipelineBytes / (waiting + 1));
@@ -87,7 +88,7 @@ void Pipeline::add(Work work, Survey survey) {
   waiting_bytes_ += work.bytes;
   Entry& entry = *entries_.emplace_back(std::make_shared<Entry>());
   if (work.writes()) {
-    const std::size_t load = work.batch.commands.size() * load_of_command(work, feed_.pace());
+    const std::size_t load = work.batch.commands.size() * load_of_command(work, feed_);
     entry.extra_load = load - std::min(load, work.bytes);
     extra_load_ += entry.extra_load;
   }

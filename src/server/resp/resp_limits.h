@@ -25,6 +25,10 @@ inline constexpr std::size_t kPipelineBytes = 64 * kMebibyte;
 inline constexpr std::size_t kLoadOfField = kPipelineBytes / 1'000'000;
 /// Writes count for less where the feed has shown that it answers more of them in this long.
 inline constexpr Duration kPipelineSpan = std::chrono::milliseconds(500);
+/// That grows by so many of the log's small commits, which a write between sites spends on its way and not in
+/// a queue, but by no more than the second.
+inline constexpr int kCommitsInAnswer = 10;
+inline constexpr Duration kMostAddedSpan = kPipelineSpan / 2;
 /// For all connections together. Past it, each is held to the assured amount.
 inline constexpr std::size_t kMaxBufferedBytes = 256 * kMebibyte;
 inline constexpr std::size_t kAssuredBytes = 128 * std::size_t{1024};

@@ -306,6 +306,16 @@ TEST_F(Publishing, MoreWritesWaitForAFeedThatHasShownItsSpeed) {
   EXPECT_NEAR(static_cast<double>(feed.waiting_commands), 40'000, 1000);
 }
 
+TEST_F(Publishing, SomeMoreWaitWhereTheLogIsDistant) {
+  while (feed.store.schema().fields.size() < 200)
+    feed.add_field("f" + std::to_string(feed.store.schema().fields.size()), FieldType::kInt);
+  feed.recent_pace.commands_per_second = 80'000;
+  feed.recent_commit_time = std::chrono::milliseconds(100);
+  session.receive(repeated("HSET a bid 1\n", 80'000));
+  session.advance();
+  EXPECT_NEAR(static_cast<double>(feed.waiting_commands), 60'000, 1500);
+}
+
 TEST_F(Publishing, PlainWritesThatComeTogetherTravelAsOneAndAreAnsweredApart) {
   using enum Receipt::Status;
   session.receive("HSET a bid 1\nHMSET b bid 1\nDEL c\nHSET a bid x\nDEL a\nDEL b\nPING\nDEL a b\n");

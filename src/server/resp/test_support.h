@@ -23,6 +23,7 @@ class ManualFeed : public FeedService {
   [[nodiscard]] std::uint64_t lapses() const override { return lapse_count; }
   [[nodiscard]] Instant last_lapse() const override { return lapsed_at; }
   [[nodiscard]] publishers::Pace pace() const override { return recent_pace; }
+  [[nodiscard]] Duration commit_time() const override { return recent_commit_time; }
   std::unique_ptr<PublishStream> open_stream(ClosedTest /*closed*/) override {
     return std::make_unique<Stream>(*this);
   }
@@ -76,6 +77,7 @@ class ManualFeed : public FeedService {
   std::uint64_t lapse_count = 0;
   Instant lapsed_at;
   publishers::Pace recent_pace;
+  Duration recent_commit_time{};
   bool hurried = false;
   bool starting = false;
   bool vouches = true;
