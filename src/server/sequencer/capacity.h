@@ -44,7 +44,8 @@ inline constexpr std::size_t kMostWeightInRequest = kMostVersionBudget / 4;
 /// Learns the weight of batches that a version can take in kLongestVersion.
 class VersionBudget {
  public:
-  /// `least_commit` is what a small write has lately taken. No lighter version would save that time.
+  /// `least_commit` is what its round trips to the log have lately taken. No lighter version would save that
+  /// time.
   void note(std::size_t weight, Duration took, Duration least_commit) {
     if (weight < kLeastVersionBudget / 2 || took <= Duration::zero()) return;
     const Duration work = std::max(took - least_commit, took / 4);

@@ -133,15 +133,35 @@ void LedgerDraft::follow(const Batch& batch, std::span<const CommandResult> resu
   plan_consequences(planner);
 }
 
-void LedgerDraft::note_stream(const Batch& batch, std::span<const CommandResult> results) {
-  loads::FieldSet known;
-  for (const loads::WrittenFields* written : {&loads_.streams.written, &std::as_const(streamed_)}) {
-    if (const auto found = written->find(batch.publisher_id); found != written->end()) known |= found->second;
+bool LedgerDraft::is_routine(const Batch& batch, std::span<const CommandResult> results) const {
+  if (!loads_.streams.keys.is_full()) return false;
+  const FieldMask unknown = mask_beyond(streamed_by(batch.publisher_id));
+  for (std::size_t at = 0; at < results.size(); ++at) {
+    const CommandView command = batch.commands[at];
+    if (results[at].listed || (command.written & unknown) != 0 || empties_mark(command) ||
+        loads_.ledger.has_dropped(command.key))
+      return false;
   }
+  return true;
+}
+
+loads::FieldSet LedgerDraft::streamed_by(PublisherId publisher) const {
+  loads::FieldSet known;
+  for (const loads::WrittenFields* written : {&loads_.streams.written, &streamed_}) {
+    if (const auto found = written->find(publisher); found != written->end()) known |= found->second;
+  }
+  return known;
+}
+
+FieldMask LedgerDraft::mask_beyond(const loads::FieldSet& known) const {
   // In a wider schema, a bit of a command's mask stands for several fields.
   const bool has_exact_masks = store_.schema().fields.size() <= std::numeric_limits<FieldMask>::digits;
-  const FieldMask unknown =
-      has_exact_masks ? ~(known & loads::FieldSet(kWholeRecord)).to_ullong() : kWholeRecord;
+  return has_exact_masks ? ~(known & loads::FieldSet(kWholeRecord)).to_ullong() : kWholeRecord;
+}
+
+void LedgerDraft::note_stream(const Batch& batch, std::span<const CommandResult> results) {
+  const loads::FieldSet known = streamed_by(batch.publisher_id);
+  const FieldMask unknown = mask_beyond(known);
   for (std::size_t at = 0; at < results.size(); ++at) {
     const CommandView command = batch.commands[at];
     if (command.kind == Command::Kind::kRead) continue;

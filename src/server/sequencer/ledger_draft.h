@@ -20,6 +20,8 @@ class LedgerDraft {
   std::vector<CommandResult> plan(const Batch& batch, store::Planner& planner);
   /// For a batch without claims that the planner has taken, with these results.
   void follow(const Batch& batch, std::span<const CommandResult> results, store::Planner& planner);
+  /// Whether follow() would have nothing to do for that batch, now or after others. Threads may ask at once.
+  [[nodiscard]] bool is_routine(const Batch& batch, std::span<const CommandResult> results) const;
   /// They give listers only to listed keys, so the ledger cannot outgrow the store. Applying a version
   /// forgets the keys that it delists.
   [[nodiscard]] loads::LedgerChanges changes() const;
@@ -42,6 +44,9 @@ class LedgerDraft {
   [[nodiscard]] Standing standing_of(std::string_view key) const;
   [[nodiscard]] bool empties_mark(const CommandView& command) const;
   void follow(const CommandView& command, const CommandResult& result);
+  [[nodiscard]] loads::FieldSet streamed_by(PublisherId publisher) const;
+  /// The bits of a command's mask that may stand for a field beyond those.
+  [[nodiscard]] FieldMask mask_beyond(const loads::FieldSet& known) const;
   /// Notes the keys, and its publisher's fields, that a batch outside a load is the first to write.
   void note_stream(const Batch& batch, std::span<const CommandResult> results);
   void note_key(const CommandView& command);

@@ -95,6 +95,26 @@ TEST_F(SequencerTest, ARepeatedSequenceGetsItsFirstReceiptAndAppliesNothing) {
   }
 }
 
+TEST_F(SequencerTest, ABusyFeedStillNotesNewFieldsAndWritesToDroppedKeys) {
+  loads::KeyWrites many;
+  while (many.size() <= loads::WrittenKeys::kMost) many.emplace_hint(many.end(), many.size(), 1);
+  admission.loads.streams.keys.add(many);
+  admission.loads.streams.written[kAnonymous].set(kBid);
+  admission.loads.today = loads::Day(std::chrono::days(20'000));
+  const SeriesId dropped = loads::Membership{.dropped = admission.loads.today - std::chrono::days(1)}.id();
+  admission.loads.ledger.apply({{dropped}, {loads::key_hash(numbered_key(7))}});
+  admission.loads.retired.apply({{dropped}, {loads::key_hash("retired")}});
+  const auto noted_for = [&](const Command& command) {
+    submit({.commands = {set_bid(numbered_key(1), -1)}});
+    submit({.commands = {set_bid(numbered_key(2), -1), command}});
+    return sequencer.proposal(store, retries, admission, now).loads;
+  };
+  EXPECT_EQ(noted_for(set_bid(numbered_key(3), -1)), loads::LoadChanges());
+  EXPECT_TRUE(noted_for({.key = numbered_key(3), .fields = {{kAsk, 1}}}).streamed[kAnonymous][kAsk]);
+  EXPECT_EQ(noted_for(set_bid(numbered_key(7), -1)).ledger.keys.size(), 1);
+  EXPECT_EQ(noted_for(set_bid("retired", -1)).ledger.keys.size(), 1);
+}
+
 TEST_F(SequencerTest, WhilePublishingIsClosedARepeatPutsNoRowsInTheLog) {
   const Batch reading{.sequence = {{"run", 1}}, .commands = {set_bid("A", 1), {Command::Kind::kRead, "A"}}};
   const auto repeat = [&] {
