@@ -164,7 +164,7 @@ void LedgerDraft::note_stream(const Batch& batch, std::span<const CommandResult>
   const FieldMask unknown = mask_beyond(known);
   for (std::size_t at = 0; at < results.size(); ++at) {
     const CommandView command = batch.commands[at];
-    if (command.kind == Command::Kind::kRead) continue;
+    if (command.kind == Command::Kind::kRead || command.kind == Command::Kind::kAppend) continue;
     if (!loads_.streams.keys.is_full()) note_key(command);
     // A program that lists a key gives it every field, and need not go on to stream any.
     if ((command.written & unknown) == 0 || (results[at].listed && !store_.has(command.key))) continue;
