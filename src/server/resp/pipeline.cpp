@@ -31,7 +31,7 @@ std::optional<std::size_t> largest_result_in(const Receipt& receipt) {
 }
 
 std::size_t load_of_command(const Work& work, const FeedService& feed) {
-  const Duration span = kPipelineSpan + std::min(kCommitsInAnswer * feed.commit_time(), kMostAddedSpan);
+  const Duration span = pipeline_span(feed.commit_time(), work.batch.round_trip);
   const auto waiting =
       static_cast<std::size_t>(static_cast<double>(feed.pace().commands_per_second) * seconds(span));
   const std::size_t if_uncoupled = work.batch.is_train ? sizeof(Work) : 0;

@@ -1,6 +1,8 @@
 // What publishers may ask of one RESP server. docs/publishing.md states these.
 #pragma once
 
+#include <algorithm>
+
 #include "base/record/limits.h"
 
 namespace kestrel::resp {
@@ -25,10 +27,13 @@ inline constexpr std::size_t kPipelineBytes = 64 * kMebibyte;
 inline constexpr std::size_t kLoadOfField = kPipelineBytes / 1'000'000;
 /// Writes count for less where the feed has shown that it answers more of them in this long.
 inline constexpr Duration kPipelineSpan = std::chrono::milliseconds(500);
-/// That grows by so many of the log's small commits, which a write between sites spends on its way and not in
-/// a queue, but by no more than the second.
-inline constexpr int kCommitsInAnswer = 10;
-inline constexpr Duration kMostAddedSpan = kPipelineSpan / 2;
+/// A write spends several commits on its way, and one with input behind it also waits some of its
+/// connection's round trips for a close. A span that is shorter than the way would shrink the pace, and so
+/// itself, for ever.
+constexpr Duration pipeline_span(Duration commit_time, Duration round_trip) {
+  return kPipelineSpan + std::min<Duration>(8 * commit_time, std::chrono::seconds(1)) +
+         std::min<Duration>(10 * round_trip, std::chrono::milliseconds(200));
+}
 /// For all connections together. Past it, each is held to the assured amount.
 inline constexpr std::size_t kMaxBufferedBytes = 256 * kMebibyte;
 inline constexpr std::size_t kAssuredBytes = 128 * std::size_t{1024};

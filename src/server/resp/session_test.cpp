@@ -310,10 +310,10 @@ TEST_F(Publishing, SomeMoreWaitWhereTheLogIsDistant) {
   while (feed.store.schema().fields.size() < 200)
     feed.add_field("f" + std::to_string(feed.store.schema().fields.size()), FieldType::kInt);
   feed.recent_pace.commands_per_second = 80'000;
-  feed.recent_commit_time = std::chrono::milliseconds(100);
-  session.receive(repeated("HSET a bid 1\n", 80'000));
+  feed.recent_commit_time = std::chrono::milliseconds(50);
+  session.receive(repeated("HSET a bid 1\n", 90'000));
   session.advance();
-  EXPECT_NEAR(static_cast<double>(feed.waiting_commands), 60'000, 1500);
+  EXPECT_NEAR(static_cast<double>(feed.waiting_commands), 72'000, 1500);
 }
 
 TEST_F(Publishing, PlainWritesThatComeTogetherTravelAsOneAndAreAnsweredApart) {
