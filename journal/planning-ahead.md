@@ -39,7 +39,17 @@ That server's sockets were full, however, so it had stopped reading.
 A server lets as many writes wait as it answers in 0.5 s. If an answer takes longer than that, the pace shrinks the window and so itself, down to a floor of 40,000 writes for this schema.
 An answer takes about six small commits, which were 15 ms and later 53. A write with input behind it also waits 50 ms and ten round trips for [a close that may trail it](closed-connections.md). The span now grows by both.
 
-@WINDOW@
+    kestrel-lab generate market --out W --scale 0.05 --updates-per-second 120000 --seconds 14 --tail-seconds 1 --terminals 1
+    kestrel-lab bench W --late-share=0 --sites 1,1,1 --round-trips 140,140,140 --publishers 1
+
+The link was raised to 130 Mbit/s, and the cache to 640 MB. Long round trips stand for the longer versions of a load that three cores cannot carry. Each figure is one run, and the later build also has the smaller changes below.
+
+| Round trips | Build | Taken a second, of 120,000 | Seconds behind | Acknowledgement in ms: median, p99 |
+|---|---|---|---|---|
+| 70 ms | Before | 117,000 | 0.06 | 294, 544 |
+| | After | 118,000 | 0.02 | 290, 480 |
+| 140 ms | Before | 75,000 | 5.5 | 3,772, 4,268 |
+| | After | 115,000 | 0.3 | 655, 1,426 |
 
 ## Smaller changes
 

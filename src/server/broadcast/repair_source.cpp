@@ -49,12 +49,12 @@ void RepairSource::add(wire::StreamOffset offset, ByteView bytes, Instant commit
 }
 
 Bytes RepairSource::sum(const repair::RowSum& rows) const {
-  constexpr std::size_t kUsualTerms = 256;
+  constexpr std::size_t kTermsOfLongSum = 256;
   KESTREL_ASSERT(rows.window.end == window().end && rows.window.first_row >= window_.first_row);
   Bytes factors;
   std::vector<const std::uint8_t*> terms;
-  factors.reserve(kUsualTerms);
-  terms.reserve(kUsualTerms);
+  factors.reserve(kTermsOfLongSum);
+  terms.reserve(kTermsOfLongSum);
   rows.terms(row_bytes_).each_term(0, [&](std::uint64_t row, std::uint8_t factor) {
     factors.push_back(factor);
     terms.push_back(rows_.row_of_age(end_row_ - row).data());
