@@ -194,6 +194,7 @@ Start with [the job and the baseline](job-and-baseline.md), then [the flat disks
 | [maker-of-packets](maker-of-packets.md) | Air a report while it is applied, and turn faster the channels of the terminals that keep least. In simulated time, a 64 MB terminal on `consolidated` waits 10 s, where it waited 21. | |
 | [engine-costs](engine-costs.md) | Plan a lane in the order of its ids, send an entry's pieces together, and commit early when pipelined publishers pause. Proposing an update takes 1,740 ns for 2,520, and an entry of 2.4 MB commits in 29 ms for 48. | |
 | [flat-path](flat-path.md) | Keep keys and numbers in rows, find them by an index, and pass edits as flat cells. Planning, coding and storing an update take half the time. | |
+| [planning-ahead](planning-ahead.md) | Write a version into the store before it commits, plan the next on it, and take it back if the commit fails. Let the window of waiting writes span their way between sites. | |
 | [held-back-fixes](held-back-fixes.md) | Hold back the fixes that had not passed CI, and record what failed. They have since come back. | |
 | [changed-tests-0.7.0](changed-tests-0.7.0.md) | A second reader's verdict on each test that changed for 0.7.0. | |
 | [valuation-bench](valuation-bench.md) | Value portfolios where a workload has rules, and check each total in the model. Charge a sum only with earlier losses. | |
