@@ -58,6 +58,30 @@ The simulation's new stories crash any number of processes, bring back only a ma
 The stormy stories now also spoil disks at a crash, and put back the oldest copy that the memory allows. 10,000 of three servers and 10,000 of five lost nothing.
 A first draft counted no promotion that was pending in the best log. The model passed without that, since a server takes its seat only once it has applied its promotion, so the clause went.
 
+| Search of `voters.pml` with `MEMORY` | States | Result |
+|---|---|---|
+| Three servers, four steps | 1,135,000 | no error |
+| Three servers, three steps, with an empty disk beside an old one | 57,000 | no error |
+| Five servers, two steps, from five voters and from three | 156,000 and 52,000 | no error |
+| Three servers that become four, and four that become three, in two steps | 32,000 and 143,000 | no error |
+
+All but the search of three that become four warned only half of the voters, which is the weaker rule. Three steps of five servers were not run, and `supervisors.pml` has no memory, so only the simulation checks the races between its messages.
+
+## Measured
+
+`lab/measure/scripts/crashes.py` gives the seconds from the start of the majority to the next acknowledgement. The feed is nearly empty, its disks are in memory, and it had three cores of a busy machine.
+
+| Story | 0.6.0, one run | With the memory, one run | And a wait of 3 s for the last clock |
+|---|---|---|---|
+| One crashes, another 5 s later, and the first returns | None in 15 s | 5.1 | 4.2, 4.6, 4.8 |
+| All three crash, and two return | None in 15 s | 6.1 | 4.3, 4.5, 4.2 |
+| All five crash, and three return | None in 15 s | Over 6 | 4.6, 4.6, 4.4 |
+
+After a crash of all, the log opens in about 0.7 s. The feed clock then waited 5 s for the absent servers' clocks, which is now 3 s and still most of the time. A clock that comes later is judged as any newcomer's is.
+In the first story, the joiner spends 2 s on a sponsor that has just lost its quorum. With those cores overloaded by other tests the three took 7.5, 7.2 and 13.3 s. A large log adds its reading and two copies, which was not measured.
+
+The cluster's 200 tests were run once on Debian 13's etcd 3.5.16. One failed, since it damaged random bytes of a file that 3.5 pads with 16 MB of zeros. It now damages those in use, and passes on both.
+
 ## What it cannot do
 
 A snapshot of a virtual machine with its memory defeats it, as it defeated the process's own memory. So does a run of release 0.6.0, which keeps none, followed by a copy from just before that run.

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import socket
 import time
 
 import pytest
@@ -82,6 +83,21 @@ def test_a_caution_that_refuses_nothing_does_not_say_that_writes_are_refused(mak
         "announceHealth(arguments[0]); return document.getElementById('state').textContent", slow
     )
     assert "on air" in said and "have waited" in said and "refus" not in said
+
+
+def test_one_write_that_waits_for_the_log_is_not_called_an_overload(make_feed):
+    asked, *others = make_feed(servers=3).servers
+    with socket.create_connection((asked.host, asked.port)) as publisher:
+        for server in others:
+            server.signal(signal.SIGSTOP)
+        publisher.sendall(b"*4\r\n$4\r\nHSET\r\n$5\r\nK0001\r\n$6\r\nvolume\r\n$1\r\n7\r\n")
+        publisher.shutdown(socket.SHUT_WR)
+        time.sleep(3)
+        for server in others:
+            server.signal(signal.SIGCONT)
+        publisher.recv(100)
+    lately = asked.status()["publishing"]["lately"]
+    assert lately["wait_s"] > 2 > lately["held_back_s"]
 
 
 def test_a_paused_servers_page_stops_being_green_before_its_request_times_out(make_feed, browser):

@@ -92,11 +92,14 @@ class SiteFeed:
         ], bundle
 
     def succeed(self, old: Server, bundle: Path) -> None:
+        new = Server(bundle)
+        if old.running() and (bundle / "move").exists():
+            self.sites.start(new)
         wait_until(lambda: not old.running(), "the old process to end")
         for disk in (old.data, old.bundle / "copy"):
             shutil.rmtree(disk, ignore_errors=True)
         self.servers.remove(old)
-        self.servers.append(Server(bundle))
+        self.servers.append(new)
         self.write_at(self.servers[-1])
 
     def mend(self) -> None:

@@ -83,9 +83,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
       if (!sending_.empty()) write();
     }
     if (session_->finished()) return finish();
-    if (!session_->wants_input()) return;
     if (!more_waits()) caught_up_ = os::local_now();
-    read();
+    if (session_->wants_input()) read();
   }
 
   void measure_delays() {
