@@ -10,7 +10,7 @@ import sys
 import time
 from pathlib import Path
 
-import redis
+import redis  # type: ignore[import]
 from site_feed import memory_folder
 
 from rig.feed import Feed, Server
