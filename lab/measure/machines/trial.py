@@ -30,6 +30,8 @@ RELAY_PORT = 7702
 SITE_GROUP = "239.255.77.2:7703"
 # Terminals stay on this long after the last update, so that they can be seen to get it.
 LINGER_S = 15
+# A publisher stays with the first server that takes it, so it connects only once they all should run.
+PUBLISHERS_LEAD_S = 12
 
 Options = argparse.Namespace
 run = functools.partial(programs.run, capture_output=False)
@@ -91,6 +93,7 @@ def servers_of(trial: Path) -> Any:
 
 def publish(options: Options) -> None:
     """Publishes the workload's updates, and then reads a sample back from every server."""
+    time.sleep(max(0, options.start_ms / 1000 - PUBLISHERS_LEAD_S - time.time()))
     feed = options.trial / "feed"
     login = feed / "authority.pem", PUBLISHER, (feed / f"{PUBLISHER}.credential").read_text().strip()
     with contextlib.ExitStack() as fronts:
