@@ -29,3 +29,16 @@ One machine cannot answer these, since its servers, publishers and terminals tak
 3. Can the lost servers rejoin under load, one of them with an empty disk, without stopping the others?
 
 The smallest cluster that answers them has eight machines: the five servers, and one each for the publishers, the uplink and five terminals.
+
+## How it was run
+
+Seven AMD EPYC virtual machines had eight cores, and the terminals' had six. The servers stood as 2+2+1, and each site could send 1 Gbit/s to each other one. The publishers, the uplink and the terminals
+stood at no distance from any server, and had no cap. All traffic passed through tunnels, which took 0.2 to 0.5 of a core on a server, and 0.8 on the uplink. The host took up to 1.4 cores from a server at times.
+Clocks were set before each run, and drift by up to 8 ms in one. Everything but the air used TLS, which the runs on 32 cores do not.
+
+    kestrel-lab generate consolidated --out wl --seconds 130 --tail-seconds 45 --terminals 5
+    lab/measure/machines/trial.py prepare wl trial --seconds 130 --terminals 5 --servers a1 a2 b1 b2 c \
+        --server-sites A A B B C --uplink up --sites desks
+
+Then came `uplink --no-publishing`, `publish --ahead-mb 400` and `site`, for 170 s. The burst lasts from 80 s to 90 s. We set the link's `max_packet_bytes` to 9,000, to spare the tunnels, but packets still averaged 1,400 bytes.
+In a run with a loss of power, the broadcaster's site was cut off at 83 s, and both of its servers then lost what they had not synced. They started again at 119 s, and one of them had an empty disk.
