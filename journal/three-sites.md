@@ -42,3 +42,23 @@ Clocks were set before each run, and drift by up to 8 ms in one. Everything but 
 
 Then came `uplink --no-publishing`, `publish --ahead-mb 400` and `site`, for 170 s. The burst lasts from 80 s to 90 s. We set the link's `max_packet_bytes` to 9,000, to spare the tunnels, but packets still averaged 1,400 bytes.
 In a run with a loss of power, the broadcaster's site was cut off at 83 s, and both of its servers then lost what they had not synced. They started again at 119 s, and one of them had an empty disk.
+
+## The first two runs
+
+These were at 8993a5a5, with [planning during the commit](planning-ahead.md). All eight publishers had ended on one server, since they connected while the others were starting.
+
+| | No fault | A site loses power |
+|---|---|---|
+| Violations; answers checked; records read back from the five servers | 0; 1,482; 192,060 | 0; 1,214; 194,045 |
+| **Thousands of updates taken a second**, of 1,118 | **460** | **315**, and about 200 without that site |
+| Furthest behind, s | 100 | 128 |
+| Updates refused | 1.2% | 8.0% |
+| Acknowledgement: median; 99%, s | 5.5; 9.5 | 6.0; 17 |
+| Takeovers with no fault | 1 | 0 |
+| From the last block before the loss to new versions on the slowest terminal, s | | 0.86 |
+| From its start until a server had caught up: with its disk; with an empty one, s | | 25; 36 |
+
+So questions 2 and 3 had good answers, and question 1 had none: the standbys were three quarters idle, and the broadcaster had over a core to spare. We first blamed the version's budget, and then the publishers' link, and both guesses were wrong.
+A server lets as many writes wait as it has lately answered in half a second. Between sites an answer took longer than that, so the window shrank its own measure, down to its floor. On one machine answers are quicker, and nothing had shown it.
+
+**The question for a second cluster** is still the first one, with that window mended and the publishers spread: do five servers carry the burst, and how far behind are they at its end if a site is lost? Three servers already fill 32 cores, so five do not fit.
