@@ -40,7 +40,7 @@ Clocks were set before each run, and drift by up to 8 ms in one. Everything but 
     lab/measure/machines/trial.py prepare wl trial --seconds 130 --terminals 5 --servers a1 a2 b1 b2 c \
         --server-sites A A B B C --uplink up --sites desks
 
-Then came `uplink --no-publishing`, `publish --ahead-mb 400` and `site`, for 170 s. The burst lasts from 80 s to 90 s. We set the link's `max_packet_bytes` to 9,000, to spare the tunnels, but packets still averaged 1,400 bytes.
+Then came `uplink --no-publishing`, `publish --ahead-mb 400` and `site`, for 170 s. The burst lasts from 80 s to 90 s. The first two runs had the workload's packets of 1,500 bytes, and the third had 9,000, to spare the tunnels.
 In a run with a loss of power, the broadcaster's site was cut off at 83 s, and both of its servers then lost what they had not synced. They started again at 119 s, and one of them had an empty disk.
 
 ## The first two runs
@@ -62,3 +62,32 @@ So questions 2 and 3 had good answers, and question 1 had none: the standbys wer
 A server lets as many writes wait as it has lately answered in half a second. Between sites an answer took longer than that, so the window shrank its own measure, down to its floor. On one machine answers are quicker, and nothing had shown it.
 
 **The question for a second cluster** is still the first one, with that window mended and the publishers spread: do five servers carry the burst, and how far behind are they at its end if a site is lost? Three servers already fill 32 cores, so five do not fit.
+
+## The third run
+
+This was on a second cluster, whose uplink had six cores, with the window mended and the publishers spread. Its hosts were busier: one standby lost 4.4 of its 8 cores throughout and synced ten times more slowly than the rest, and the publishers' machine lost up to 3.7.
+We also timed the disks once during the run, and at 112 s handed the air from site B to etcd's leader at site A.
+
+| | |
+|---|---|
+| Violations; answers checked; records read back | 0; 626; 190,850 |
+| **Thousands of updates taken a second**, of 1,118 | **554** |
+| Furthest behind, s | 100 |
+| Updates refused | 6.3% |
+| Acknowledgement: median; 99%, s | 3.2; 11 |
+| Takeovers with no fault | 1, as the last writes drained |
+| Versions a second; updates in each | 5 to 9; about 80,000 |
+| The broadcaster's time: committing; planning or waiting for a plan | 40 to 80%; 15 to 55% |
+| Its idle cores; a sound standby's | 1.2; 5.7 to 6.0 |
+| Reads of whole records that had not ended 40 s after the last was asked | At least 1 of 16 |
+
+## The answer
+
+**Five servers at three sites do not carry `consolidated`, even outside its burst.** They take about half of it, where three servers on one machine take it all. They lose nothing, mix nothing, and are back on air within a second of losing a site.
+
+- One entry is in flight at a time. An entry of about 1.2 MB goes whole to etcd's leader, and then whole to each follower, twice over each link between sites. That took 80 to 130 ms. At 15 bytes an update, it bounds the feed at 0.6 to 1 million a second, however many cores there are.
+- The burst would put 360 Mbit/s of entries to each follower, and so 720 on the link to a site of two, beside the forwarded writes. It fits 1 Gbit/s only if entries stream, with several in flight, and the broadcaster stands beside etcd's leader. Neither is built.
+- Moving the air to etcd's leader did not help by itself, in the one try.
+- Both handovers with no fault came from the monitors, which lost about 0.16% at the uplink's socket, whoever sent.
+
+Each figure is one run. The two clusters took 24 core-hours.
