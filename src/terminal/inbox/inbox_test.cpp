@@ -232,8 +232,9 @@ TEST_F(Inboxes, KeepsTheLatestFilesThatFitTheQuota) {
   settings_.quota_bytes = 400'000;
   restart();
   const std::array all{sign("a", 100'000), sign("b", 100'000), sign("c", 100'000), sign("huge", 200'000)};
-  for (int turn = 0; turn < 2; ++turn) {
-    for (const files::SignedFile& file : all) hear_all(file);
+  for (const files::SignedFile& file : all) hear_all(file);
+  for (const files::SignedFile& again : all) {
+    hear_all(again);
     EXPECT_THAT(visible(), ElementsAre("b", "c"));
   }
   EXPECT_EQ(inbox_->list().back().state, FileStatus::State::kNoRoom);
