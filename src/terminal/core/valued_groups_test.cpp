@@ -59,6 +59,19 @@ TEST(ValuedGroups, AirWithThePricesUnlessTheyAreLargeAndOnlyShown) {
   EXPECT_FALSE(large.reads({"title"}, 2s));
 }
 
+TEST(ValuedGroups, ThatAreNotYetCachedRefuseAReadThatWouldRatherDoWithout) {
+  ValuedMarket market(30);
+  market.rig.power_on();
+  ASSERT_TRUE(market.reads({"bid", "ccy"}, 8s));
+  market.rig.run(2s);
+  const core::Query query{
+      .keys = market.rig.some_keys(300, kRecords), .fields = {{"bid", "title"}}, .wants_places = true};
+  EXPECT_FALSE(market.rig.read(query, 0s));
+  EXPECT_EQ(market.rig.pending.condition, core::Condition::kRefused);
+  market.rig.run(60s);
+  EXPECT_TRUE(market.rig.read(query, 50ms));
+}
+
 TEST(ValuedGroups, OfRulesThatComeLaterAreKeptToo) {
   ValuedMarket market(30, "");
   EXPECT_FALSE(market.reads({"bid", "ccy", "title"}, 2s));

@@ -42,6 +42,14 @@ bool UntrackedRead::work(LocalCache& cache) {
   const auto next = std::ranges::find(batches_, false, &std::optional<CopiedRecords>::has_value);
   if (next == batches_.end()) return false;
   take(cache, next - batches_.begin());
+  // A caller who wants places beside values means to ask again, for less if this is not cached. But a page
+  // that is only ahead of the reports is worth waiting for.
+  const bool can_ask_for_less = query().wants_places && !query().pin && !choice()->fields.empty();
+  if (gave_up_ && can_ask_for_less && cache.policy().lacks_pages(choice()->groups)) {
+    gave_up_ = false;
+    refuse(cache, "some of its records are not cached");
+    return false;
+  }
   return !gave_up_ && !in_hand(cache);
 }
 
