@@ -8,6 +8,8 @@ namespace {
 
 /// Of the processor's cache. They hold a board's head, and the editions of a few hundred records.
 constexpr std::size_t kFirstLines = 8;
+constexpr Duration kFirstPause = 4ms;
+constexpr Duration kLastPause = 32ms;
 
 class AttachedWatch final : public Watch::Inner {
  public:
@@ -24,9 +26,20 @@ class AttachedWatch final : public Watch::Inner {
   }
 
   Answer read(const Wait& wait) override {
-    return runtime::Waiter(attachment_->notifier, wait).until([&] {
+    const auto look = [&] {
       const std::lock_guard lock(mutex_);
       return attempt({.flat = news.flat(), .deadline = wait.deadline});
+    };
+    // No news of the host wakes a waiter here, and a lost report is repaired well before its first glance.
+    Duration pause = kFirstPause;
+    return runtime::Waiter(attachment_->notifier, wait).until([&] {
+      runtime::Attempt<Answer> outcome = look();
+      for (; outcome.index() != 0 && pause <= kLastPause && Wait::Clock::now() + pause < wait.deadline;
+           pause *= 2) {
+        os::pause(wait.stop, pause);
+        outcome = look();
+      }
+      return outcome;
     });
   }
 
