@@ -84,4 +84,4 @@ such a file waits for the search, and is partial on a terminal that does not hea
 
 ## What is left
 
-A short that becomes a long of the same quantity between two files has the same bytes in both. Cash that was chosen as owed still holds for any amount.
+A short that becomes a long of the same quantity between two files has the same bytes in both. Cash that was chosen as owed held for any amount, until [a later change](supplied-signs.md).

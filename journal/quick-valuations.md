@@ -25,7 +25,7 @@ We had blamed the file's strings. The largest part was the other section's ring.
 | Change | By itself |
 |---|---|
 | **Notes of the records that change in valued groups**, made as each report comes | With the next, the search of the rings fell from 7.5 ms to 1.5. It takes four bytes for each such change, up to a 64th of the cache, and nothing on a feed without rules. Its time at reception was not measured apart. |
-| **Ids decoded sixteen at a time**, with AVX-512 VBMI2 | About 1.8 ns an id for the first section's short lists, headings included, against 2.2 for the scalar loop's long ones, by profile and arithmetic. It was not timed in a loop. It serves every read, watch and cut. Other processors keep the scalar loop. |
+| **Ids decoded sixteen at a time**, with AVX-512 VBMI2 | In three alternated loops over lists of 500, on saturated cores, an id took 2.5, 2.2 and 1.9 ns, against 5.8, 5.6 and 5.2. It serves every read, watch and cut. Other processors keep the scalar loop. |
 | **Segments a third as long for valued groups**, also in a full cache | A read of prices and names fell from 5.2 ms to 4.4. By arithmetic it costs about 0.2 bytes a record. |
 | Shipped layouts are parsed only if the file has one of their headers. Quotes are found in the file's order, and JSON is gathered on the stack. | The caller's thread fell from 5.1 ms to 3.8. A process's first valuation takes 3.5 to 4.9. |
 | Near matches are read by themselves, and the file is read again only if one is listed. | With one unknown symbol, 31 ms fell to 11. |
@@ -61,3 +61,4 @@ The last at 20% loss were last because a report was missing, in the one that was
 The pages' entropy decoder is about 60% of the terminal's time for 500 named prices, for 50,000 prices and for whole records. Only shorter segments or more cores make that quicker.
 Of 50,000 new prices, about 50 ms are on one thread: sorting the keys, writing the table and sending it. One new price takes 0.3 to 0.4 ms, of which 0.11 is the cache's.
 The file's 3.8 ms are flat, and follow the memory that is touched. A line takes about 3 KB, and 6 if it raises a question.
+The daemon now counts that, so it admits one valuation of 100,000 lines at a time, where seven took it past 3.5 GB.
