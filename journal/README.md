@@ -40,6 +40,7 @@ Start with [the job and the baseline](job-and-baseline.md), then [the flat disks
 | [ring-cuts](ring-cuts.md) | Cut from old reports the chunks whose pages have aired again, and recode only in bursts. A market that only just fits fell from 5 or 6% of a core to 1.4%. | Where prices are recoded, by terminal-costs |
 | [price-stall](price-stall.md) | Let prices pass slower calls, and wake on the reports' socket. Their longest wait in an overload fell from 4.75 s to 0.39. | What it left, by terminal-costs |
 | [terminal-costs](terminal-costs.md) | In a flood of reports, keep pages ahead of snapshots: whole records fell from 29 s to 31 ms. Cheaper cuts and sums save about a tenth of the core's time. | |
+| [quick-valuations](quick-valuations.md) | Note the changes of valued groups as reports come, decode ids with vectors, and value at once without names that are not cached. | |
 | [cached-reads](cached-reads.md) | Value a new portfolio by one read and one reading of its file, and index only the reports that reads keep searching. A valuation fell from 36 ms to 15. | |
 | [first-reads](first-reads.md) | Give keys handles, which halve a read of prices, and evict a desk's own market last. | |
 | [announced-cycle](announced-cycle.md) | Announce only the cycle that was measured. It was up to 6.2 times the real one, and is now within 1.25. | |
@@ -104,6 +105,7 @@ Start with [the job and the baseline](job-and-baseline.md), then [the flat disks
 | [holdings-accounting](holdings-accounting.md) | Call a total complete only when every row is explained. 21 of 22 misleading files had passed as complete. | By holdings-by-layout |
 | [holdings-doubts](holdings-doubts.md) | What the reader does not understand is a doubt, unless the file's figures bear the reading out. | By holdings-by-layout |
 | [holdings-by-layout](holdings-by-layout.md) | A complete total follows from the standard format or a confirmed layout. The reader knows no words, and a separate proposer guesses. | |
+| [supplied-signs](supplied-signs.md) | Let a sign that the file does not show hold only for the amount that was shown, and refuse a date of holdings in the future. | |
 | [choices-by-portfolio](choices-by-portfolio.md) | Save the whole layout for one portfolio, which its owner can name, and share only what columns and titles mean. | |
 | [profit-and-splits](profit-and-splits.md) | Take costs and the holdings' date only as they are declared, and save a portfolio's text for spreadsheets. | |
 | [time-and-sales](time-and-sales.md) | Keep a tape as ordinary records with no other state, and follow it with a moving watch. | |
