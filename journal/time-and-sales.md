@@ -28,6 +28,7 @@ An append was routed by the tape's name and its entry by its key, so with a chan
 A model tester then showed a wrong answer. If a restore's first new entries had expired before a follower returned, 5 withdrawn and 12 lost were told as 7 lost.
 The entries alone cannot tell that from a restart of all servers. A third notice, "unknown", would have changed every interface and still left the desk to guess.
 So each lineage's first append also lists a record with no values, which stays. A follower reads it when the lineage changes. It costs one key for each tape and lineage.
+After two restores a history can lack the follower's own lineage, and nothing then says where the two parted. The follower withdraws everything and begins again, which is always right.
 
 ## Measurements
 

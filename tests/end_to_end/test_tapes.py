@@ -145,6 +145,25 @@ def test_a_restore_withdraws_entries_and_gives_no_id_twice(make_feed, tmp_path):
             assert take_until(away, lambda update: update.answer) == [*notices, (last, {})]
 
 
+def test_a_history_that_lacks_the_followers_lineage_is_given_afresh(make_feed, tmp_path):
+    feed = make_feed(schema=SCHEMA, records=MARKET)
+
+    def append(count):
+        return [answered(lambda: feed.servers[0].redis().xadd(TAPE, {"volume": 1})) for _ in range(count)]
+
+    kept = []
+    for name in ("early", "late"):
+        kept += append(2)
+        command("backup", tmp_path / name, "--config", feed.servers[0].config)
+    feed.restore(tmp_path / "early")
+    seen = append(3)[-1]
+    feed.restore(tmp_path / "late")
+    kept += append(1)
+    with library.Terminal(feed.terminal_config) as terminal:
+        taken = take_until(terminal.tape(TAPE, [], after=seen), lambda update: update.answer)
+    assert taken == [("withdrawn", 5), *((entry, {}) for entry in kept)]
+
+
 def test_a_tape_needs_a_channel_and_goes_on_while_it_moves_to_another(make_feed):
     feed = make_feed(
         schema={name: part for name, part in SCHEMA.items() if name != "channels"}, records=MARKET

@@ -28,8 +28,8 @@ struct Tape::Inner {
     if (seeks_fork) {
       return {.fields = std::vector<std::string>(),
               .prefix = entry_prefix(request.tape),
-              .limit = 1,
-              .after = opening_key(request.tape, {place.value().lineage, UINT64_MAX}),
+              .limit = 2,
+              .after = opening_key(request.tape, {place.value().lineage, 0}),
               .end = entry_range(request.tape).lower,
               .flat = true,
               .channels = request.channels};
@@ -76,6 +76,21 @@ struct Tape::Inner {
            (fork.after != before.lineage || fork.seen_in != answer.stamp.lineage);
   }
 
+  /// Takes the openings of its place's lineage and of the next. A history that lacks the first has parted
+  /// from the follower's somewhere earlier, so everything is withdrawn, and the tape is given afresh.
+  void take_fork(const Answer& openings) {
+    const TapeId before = place.value();
+    if (first_id_in(openings).value_or(TapeId()).lineage == before.lineage) {
+      const std::uint64_t number =
+          openings.table.rows() > 1 ? id_in_key(openings.table.key(1)).number : UINT64_MAX;
+      fork = {before.lineage, openings.stamp.lineage, number};
+    } else {
+      all_withdrawn = before.number;
+      place = TapeId();
+    }
+    watch.reset();
+  }
+
   /// Moves on past the entries that it gives. They have no hole, so a notice comes before them all.
   TapeUpdate take(Answer answer) {
     const RecordTable held = std::move(answer.table);
@@ -104,7 +119,7 @@ struct Tape::Inner {
     return {.progress = {.records_held = ids.size(), .records_wanted = ids.size()},
             .answer = std::move(answer),
             .lost = came - resumed,
-            .withdrawn = due - resumed,
+            .withdrawn = due - resumed + std::exchange(all_withdrawn, 0),
             .position = place.value().text()};
   }
 
@@ -135,9 +150,7 @@ struct Tape::Inner {
         continue;
       }
       if (std::exchange(seeks_fork, false)) {
-        const TapeId first = first_id_in(*update->answer).value_or(TapeId{0, UINT64_MAX});
-        fork = {place.value().lineage, update->answer->stamp.lineage, first.number};
-        watch.reset();
+        take_fork(*update->answer);
         continue;
       }
       if (needs_fork(*update->answer)) {
@@ -146,7 +159,7 @@ struct Tape::Inner {
         continue;
       }
       TapeUpdate taken = take(std::move(*update->answer));
-      if (!is_news(taken.answer.value())) continue;
+      if (!is_news(taken.answer.value()) && taken.withdrawn == 0) continue;
       if (!request.flat) runtime::make_records(taken.answer.value());
       return taken;
     }
@@ -165,6 +178,7 @@ struct Tape::Inner {
     std::uint64_t number = 0;
   } fork;
   bool seeks_fork = false;
+  std::uint64_t all_withdrawn = 0;  ///< Yet to be told.
   std::size_t limit = kMostEntriesAtOnce;
   std::optional<Watch> watch;
   /// Keeps the entries that arrive meanwhile, whatever the cache drops, until `watch` has them.
@@ -194,6 +208,7 @@ std::optional<TapeUpdate> Tape::next(const Wait& wait) try {
 void Tape::go_back(const std::string& position) try {
   inner_->place = position.empty() ? inner_->start : id_of_position(position);
   inner_->seeks_fork = false;
+  inner_->all_withdrawn = 0;
   inner_->told_cause.reset();
   inner_->renew_watch();
 } catch (const InputError& error) {
