@@ -172,7 +172,8 @@ def test_a_server_that_is_lost_beside_a_move_needs_no_operator(make_feed):
     lost.kill()
     feed.servers.append(moved)
     moved.start()
-    wait_until(lambda: "s2 does not answer" in moved.log.read_text(), "what the move waits for")
+    wait_until(lambda: "s2 does not answer" in str(moved.status().get("problems")), "what the move waits for")
+    assert not moved.status()["ready"]
     assert members(left)["quorum"] and old.status()["ready"]
     lost.start()
     await_end(feed, old)

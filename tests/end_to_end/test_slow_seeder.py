@@ -7,6 +7,7 @@ import pytest
 
 from harness import wait_until
 from server_rig import Publisher, asks_to_vouch_for, kill_and_await_removal
+from test_known_faults import known_fault
 
 
 def start_on_a_very_slow_disk(server):
@@ -15,8 +16,17 @@ def start_on_a_very_slow_disk(server):
     server.start(*tracer, f"--trace={syncs}", f"--inject={syncs}:delay_exit=900ms")
 
 
-@pytest.mark.parametrize("keeps_its_vote", [True, False])
-def test_the_others_go_on_from_the_best_log_on_a_very_slow_disk(make_feed, quiet_disk, keeps_its_vote):
+@pytest.mark.parametrize(
+    "keeps_its_vote, reboot",
+    [
+        (True, True),
+        (False, False),
+        pytest.param(False, True, marks=known_fault("the last of two voters is not trusted")),
+    ],
+)
+def test_the_others_go_on_from_the_best_log_on_a_very_slow_disk(
+    make_feed, quiet_disk, keeps_its_vote, reboot
+):
     feed = make_feed(servers=3, place=quiet_disk)
     slow, emptied, lagging = feed.servers
     lagging.signal(signal.SIGSTOP) if keeps_its_vote else kill_and_await_removal(lagging, slow)
@@ -25,6 +35,8 @@ def test_the_others_go_on_from_the_best_log_on_a_very_slow_disk(make_feed, quiet
     writer.stop()
     for server in feed.servers:
         server.kill()
+    if reboot:
+        feed.kill()
     shutil.rmtree(emptied.data / "log")
 
     start_on_a_very_slow_disk(slow)

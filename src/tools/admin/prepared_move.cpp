@@ -2,7 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include <mutex>
+
+#include "base/http/page_server.h"
 #include "base/os/clock.h"
+#include "server/status/feed_health.h"
 #include "tools/admin/certifier.h"
 #include "tools/admin/server_changes.h"
 
@@ -21,6 +25,53 @@ config::ServerList try_to_move(const settings::ServerConfig& from, const setting
   return change.list();
 }
 
+/// Says on the status port and in the log what the move waits for. A machine that cannot have that port makes
+/// no move.
+class WaitingRoom {
+ public:
+  explicit WaitingRoom(const settings::ServerConfig& config)
+      : name_(config.name),
+        server_({config.listen_host, config.self().status_port},
+                {{"/",
+                  [this] {
+                    return http::Reply{words() + "\n", 503, "text/plain"};
+                  }},
+                 {"/ready",
+                  [] {
+                    return http::Reply{"not ready\n", 503, "text/plain"};
+                  }},
+                 {"/status.json", [this] {
+                    return http::Reply{report(), 200, "application/json"};
+                  }}}) {}
+
+  void note(const std::string& obstacle) {
+    std::unique_lock lock(mutex_);
+    if (std::exchange(obstacle_, obstacle) == obstacle) return;
+    lock.unlock();
+    spdlog::warn("{}", words());
+  }
+
+ private:
+  std::string words() {
+    const std::scoped_lock lock(mutex_);
+    return "waiting to take the old machine's place: " + obstacle_;
+  }
+
+  std::string report() {
+    return status::to_text({{"name", name_},
+                            {"role", "starting"},
+                            {"ready", false},
+                            {"healthy", false},
+                            {"problems", status::Report::array({name_ + " is " + words()})},
+                            {"log", {{"member", words()}}}});
+  }
+
+  std::string name_;
+  std::mutex mutex_;
+  std::string obstacle_ = "the other servers have yet to take the change";
+  http::PageServer server_;
+};
+
 }  // namespace
 
 void make_prepared_move(const std::filesystem::path& file, settings::ServerConfig& config,
@@ -28,7 +79,8 @@ void make_prepared_move(const std::filesystem::path& file, settings::ServerConfi
   const std::filesystem::path folder = move_folder_of(absolute(file).parent_path());
   if (!exists(folder / "server.toml")) return;
   const settings::ServerConfig from = settings::load_server_config(folder / "server.toml");
-  for (std::string said; !gives_up(); os::sleep_until(os::local_now() + std::chrono::milliseconds(500))) {
+  for (WaitingRoom room(config); !gives_up();
+       os::sleep_until(os::local_now() + std::chrono::milliseconds(500))) {
     try {
       // Its disk has a later list once it has run, though the folder may be read-only.
       config::ServerList list =
@@ -42,9 +94,7 @@ void make_prepared_move(const std::filesystem::path& file, settings::ServerConfi
       remove_all(folder, stays);
       return;
     } catch (const std::runtime_error& error) {
-      if (std::exchange(said, error.what()) != error.what())
-        spdlog::warn("waiting to take the place of {} at {}: {}", config.name, from.self().host,
-                     error.what());
+      room.note(error.what());
     }
   }
 }
