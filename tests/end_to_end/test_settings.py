@@ -1,6 +1,7 @@
 """The manual names every setting, and a feed answers at the ends of their ranges."""
 
 import json
+import random
 import re
 
 import pytest
@@ -78,3 +79,22 @@ def test_a_terminal_warns_of_a_smaller_cache_than_the_feed_counts_on(feed, tmp_p
         assert daemon.call("/v1/read?key=K0001")[0] == 200
         wait_until(lambda: daemon.call("/v1/status")[1]["readings"]["all_groups_live"], "whole records")
         assert ("counts on a cache of 64000000" in str(daemon.call("/v1/status")[1]["warnings"])) == warned
+
+
+def test_a_cache_without_room_beside_the_models_refuses_reads_and_names_a_size(make_feed, tmp_path):
+    chance = random.Random(1)
+    names = [f"phrase{number}" for number in range(10)]
+    phrases = [chance.randbytes(20).hex() for _ in range(300)]
+    rows = [["symbol", *names]] + [[f"K{key:04}", *chance.choices(phrases, k=10)] for key in range(3000)]
+    schema = {
+        "key": "symbol",
+        "fields": [{"name": name, "type": "text"} for name in rows[0]],
+        "groups": [[name] for name in names],
+    }
+    feed = make_feed(schema=schema, records="".join(",".join(row) + "\n" for row in rows), rate=8_000_000)
+    config = tmp_path / "terminal.toml"
+    config.write_text(feed.terminal_config.read_text().replace("= 64000000", "= 256000"))
+    with Daemon(feed, tmp_path / "state", config) as daemon:
+        wait_until(lambda: "reads are refused" in str(daemon.call("/v1/status")[1]["warnings"]), "a warning")
+        status, reply = daemon.call("/v1/read?key=K0001")
+        assert status == 400 and "raise cache_bytes to at least" in reply["reason"]
