@@ -59,10 +59,7 @@ void DrainPace::drained(std::size_t packets, Instant now) {
 }
 
 void DrainPace::woke(Duration lateness) {
-  // One stall is no shortage of time, and its backlog calls for all the repair that there is.
-  const Duration most =
-      lateness_ < kLatenessOfShortage / 4 ? kLatenessOfShortage * kWakesInMean / 2 : kIdlePause;
-  lateness_ += (std::clamp(lateness, Duration::zero(), most) - lateness_) / kWakesInMean;
+  lateness_ += (std::clamp(lateness, Duration::zero(), kIdlePause) - lateness_) / kWakesInMean;
 }
 
 bool DrainPace::is_short_of_time() const { return lateness_ > kLatenessOfShortage; }

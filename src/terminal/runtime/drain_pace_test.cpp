@@ -106,15 +106,6 @@ TEST(DrainPace, WaitsForTheTimerOnlyWhileLargeVersionsKeepTheFullInterval) {
   EXPECT_EQ(pace.steady_look(now - 1ms, now), std::nullopt) << "a late version wakes it as it comes";
 }
 
-TEST(DrainPace, TakesOneStallForNoShortageOfTimeButTwoInARow) {
-  DrainPace pace(2000);
-  for (int wake = 0; wake < 100; ++wake) pace.woke(1ms);
-  pace.woke(6s);
-  EXPECT_FALSE(pace.is_short_of_time());
-  pace.woke(1s);
-  EXPECT_TRUE(pace.is_short_of_time());
-}
-
 TEST(DrainPace, LacksASpareCoreLongBeforeItIsShortOfTime) {
   DrainPace pace(2000);
   for (int wake = 0; wake < 100; ++wake) pace.woke(3ms);
