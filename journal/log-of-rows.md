@@ -112,6 +112,40 @@ The traces showed two more things, which are not mended.
 - Two of 48 terminals, one old and one new, lost their whole backlog of pages. That made the wait of 24.8 s, and perhaps that of 21.7. The bench's weather can hand over a delayed page among the reports,
   and a late terminal then takes the two for one buffer and drops its pages. That is the probable cause, from reading the code.
 
+## A second pass
+
+The method is the same, but with live servers on the terminals' three cores. Each row is one run of 6 to 12 terminals of each kind, side by side with the same reads and weather, and a mean's error is about 0.07.
+No crowd of 1,000 was run, so the waits in one were not measured. **The aim for `wide` is still missed, and `memo` is near its aim only outside a crowd.**
+
+| Change | Market | Before | After | Verdict |
+|---|---|---|---|---|
+| Buffers are sized once, the search for a hole has a short cut, and the cutter weighs the ring once | `memo` | 2.85% | 2.80% | Kept, though within the error |
+| A report is cut again after half of the ring has arrived, not a sixth | `memo` | 2.80% | 2.78% | Too little |
+| It is cut only once | `memo` | 2.80%, rings of 5.5 MB | 2.57%, 5.8 MB | Pages that are kept for a whole turn would hold the rings up. So it is cut again after a whole ring, and only in a section of which no group fits. |
+| That and the first row, with the release's other work up to then, such as ids that decode with vectors | `memo` | 2.84%, 87 MB | **2.56%**, 87 MB | |
+| Pages with text are recoded side by side | Encrypted `consolidated` at scale 0.05, five of each | 5.0%, of which 1.30 in the pages' codec | 4.8%, and 1.00 | Kept. An earlier run gave 4.9% and 4.7%. |
+| Huge pages for the heap, by glibc's tunable | `wide` | 2.09% | 2.11% | So the pool got no memory of its own. It could not share that with watches either. |
+| No fast bins in the allocator; a deeper cache for each thread | `wide` | 2.09%, 80 MB | 2.09%, 81 MB; 2.09%, 85 MB | Rejected |
+
+A group of prices with a currency was recoded one page at a time, since one page's text can take 4 MB. The decoder now stops at a limit, and the editor then tries fewer pages.
+
+| % of a core | `wide`, before this pass | `memo` before | `memo` after |
+|---|---|---|---|
+| SHA-256, whose limit is above | 0.29 | 0.38 | 0.37 |
+| Signatures | 0.11 | 0.15 | 0.16 |
+| The kernel | 0.20 | 0.23 | 0.22 |
+| The allocator | 0.15 | 0.28 | 0.24 |
+| The reports' codec, for cuts and reads | 0.20 | 0.28 | 0.15 |
+| The log of rows, and adding rows | 0.15 | 0.38 | 0.33 |
+| The pages' codec | 0.10 | 0.09 | 0.10 |
+| The bench's own code | 0.04 | 0.05 | 0.06 |
+| The rest | 0.56 | 0.95 | 0.87 |
+
+A waiting read decodes each page as it comes, which takes 0.06% on `memo`. So keeping its pages and decoding them once was not built. Deciphering took 0.04% of the 3.9% on the small `consolidated`, and recoding over a quarter.
+
+We also had one stall count as no shortage of time, in the commit "Take one stall for no shortage of time", which the next removes. Twenty terminals of encrypted `wide` at scale 0.25 paused for 6 s, three times.
+Whole records came back in 0.53, 0.61 and 0.37 s at the median without it, and in 0.24, 0.90 and 1.85 s with it.
+
 ## What stands in the way
 
 The profile is flat: apart from the hash and the signatures, no function has over 0.07% on `wide`. The next steps are these.
