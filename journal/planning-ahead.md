@@ -51,6 +51,15 @@ The link was raised to 130 Mbit/s, and the cache to 640 MB. Long round trips sta
 | 140 ms | Before | 75,000 | 5.5 | 3,772, 4,268 |
 | | After | 115,000 | 0.3 | 655, 1,426 |
 
+## Batches behind a hole
+
+With that mended and the publishers spread, the five servers took 554,000 a second and refused 6%, in one run in which a standby had half its cores stolen.
+A version of about 80,000 updates took 80 to 130 ms to commit, and the engine then waited 60 to 100 ms more for the next plan, while the pool used only one core.
+
+The profile showed the lanes' slow path for a second run. Each refusal dooms the rest of its publisher's pipeline, and each doomed batch ended the group that was planned together.
+So a version was planned in many small runs, with few threads and an allocation for each record. Such batches are now passed over. We inferred this from the profile, and **did not measure the gain**.
+Doomed batches still count against the version's budget.
+
 ## Smaller changes
 
 | Change | Why |
@@ -62,6 +71,8 @@ The link was raised to 130 Mbit/s, and the cache to 640 MB. Long round trips sta
 ## What stands in the way
 
 - One server's waiting writes also have 64 MiB, which is about 380,000 of these. Publishers must be spread over the servers to pass about 700,000 a second between sites.
+- A broadcaster of eight cores had about one idle at that rate, since page coding took 1.8, training 0.8 and a checkpoint 0.9.
+- A commit of 1.2 MB crosses each link between sites twice, beside the forwarded batches. At 80 to 130 ms that alone allows under a million updates a second.
 - The log's leader does not follow the broadcaster, which made a small commit 22 ms for 15.
 - Choosing batches is still serial, at about 40 ns an update, nearly all of it for the notes of recent writes.
 - While a TLS connection has a backlog, the search for its close copies all of it for each request. That took 0.2 of a core.

@@ -143,14 +143,14 @@ TEST(PlanningAhead, AnOperatorsChangeGetsItsTurn) {
       feed.run_until(1s, [&] { return feed.exchange.chronicle().schema().version == later.version; }));
 }
 
-/// In two seconds of a fast link, with commits that follow each other without a pause.
+/// In two seconds of a fast link, with commits that each outlast a job of pages and follow without a pause.
 std::size_t bytes_aired(engine::Overlap overlap) {
   NoisyFeed feed({.records = 40'000,
                   .record_bytes = 3000,
                   .updates_per_batch = 1,
                   .bits_per_second = 200'000'000,
                   .overlap = overlap});
-  for (Troubles& machine : feed.exchange.cluster().machines) machine.disk = 60ms;
+  for (Troubles& machine : feed.exchange.cluster().machines) machine.disk = 140ms;
   std::size_t bytes = 0;
   while (feed.now < 4s) {
     for (const Bytes& datagram : feed.exchange.step(feed.now += 2ms))

@@ -95,6 +95,32 @@ TEST_F(SequencerTest, ARepeatedSequenceGetsItsFirstReceiptAndAppliesNothing) {
   }
 }
 
+TEST_F(SequencerTest, BatchesBehindAHoleLeaveTheOthersToBePlannedTogether) {
+  std::vector<std::size_t> shared;
+  sequencer = Sequencer([&](std::size_t count, const std::function<void(std::size_t)>& task) {
+    shared.push_back(count);
+    one_by_one(count, task);
+  });
+  constexpr std::uint64_t kBatches = 37;
+  std::vector<std::pair<Ticket, Ticket>> tickets;
+  for (std::uint64_t number = 1; number <= kBatches; ++number) {
+    Batch batch = noise("", 100);
+    batch.sequence = {{"run", number}};
+    batch.commands.push_back(set_bid("A", static_cast<std::int64_t>(number)));
+    const Ticket taken = submit(batch);
+    tickets.emplace_back(taken, submit_numbered(number + 2, -1));
+  }
+  commit();
+  EXPECT_THAT(shared, testing::Contains(kBatches));
+  EXPECT_EQ(bid(), Value(std::int64_t{kBatches}));
+  for (std::uint32_t position = 0; const auto& [taken, behind_hole] : tickets) {
+    EXPECT_EQ(receipts.at(taken).results.size(), 101);
+    EXPECT_EQ(receipts.at(taken).position, position++);
+    EXPECT_THAT(receipts.at(behind_hole).reason,
+                HasSubstr("the next one is " + std::to_string(position + 1)));
+  }
+}
+
 TEST_F(SequencerTest, ABusyFeedStillNotesNewFieldsAndWritesToDroppedKeys) {
   loads::KeyWrites many;
   while (many.size() <= loads::WrittenKeys::kMost) many.emplace_hint(many.end(), many.size(), 1);
