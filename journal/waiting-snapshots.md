@@ -65,3 +65,10 @@ so we looked for the ways in which it does, and a test showed each of these.
 | While reports queue at the sender, pages overtake them. Only a terminal of several channels put those aside. With one channel they replaced pages that could be read, so a read waited for the queue and a snapshot needed old values. | Such a page now waits for its reports, if it would replace a cached one. |
 
 The second changed nothing in the grid's bursts on `wide` and `memo`.
+
+Two further runs of the audit still had two and three such aborts, so we traced every item that a snapshot could not take from its page. In one channel, many pages were unusable even at the newest version,
+for the whole run, and its ring never moved from version 12. That fits pages from the first second whose model the terminal never heard: they counted as kept for a snapshot, and overlapping snapshots refused every later airing.
+A test showed that fault. Only a page that can be read is now kept, and in the next run the ring moved and the snapshots that needed any later page fell from 110 to 51, counted in each channel.
+
+That run still aborted 2 of 1,473 calls, both within about 15 s of a split's end. Their late keys lay where the split removed its old copies, or where keys kept coming and going.
+We think that such pages close and are dropped, so that a snapshot needs the old values of the whole removal. That is not mended.

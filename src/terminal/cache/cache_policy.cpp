@@ -175,8 +175,11 @@ bool CachePolicy::admits(const wire::PageFrame& frame) const {
              (has_room || pages_.version_of(frame.group, cached) <= hold) && hold < frame.version &&
              hold < cached.version + turn;
     };
-    return cached.version > frame.version || (!cached.suspect && (frame.version < rings_[section].resumed() ||
-                                                                  std::ranges::any_of(holds_, needs_old)));
+    if (cached.version > frame.version || (!cached.suspect && frame.version < rings_[section].resumed()))
+      return true;
+    // One whose model was never heard serves no snapshot, and overlapping ones would keep it for ever.
+    return std::ranges::any_of(holds_, needs_old) &&
+           pages_.usable(frame.group, record_id(frame.page, cached.first_slot)) != nullptr;
   });
 }
 
