@@ -36,7 +36,7 @@ class ChangeNotes {
   using Run = std::vector<std::uint32_t>;
 
   static std::size_t bytes_of(const Run& run) {
-    return sizeof run + run.capacity() * sizeof(Run::value_type);
+    return sizeof(Run) + run.capacity() * sizeof(Run::value_type);
   }
   void forget_oldest();
 
