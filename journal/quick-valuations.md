@@ -45,6 +45,17 @@ We had blamed the file's strings. The largest part was the other section's ring.
 
 The last at 20% loss were last because a report was missing, in the one that was traced. Elsewhere they met a new version, or waited for a core.
 
+One run of `interface_runs.py` on `market` followed the last change. These are medians and the worst of 30, or of five, in ms. First reads gained nothing that shows.
+
+| Through the daemon | 1 | 500 | 50,000 |
+|---|---|---|---|
+| Redis | 0.17, 0.28 | 2.4, 2.7 | 201, 207 |
+| Prices in C++ | 0.41, 1.1 | 3.5, 6.6 | 204, 266 |
+| Whole records in C++ | 1.1, 3.7 | 11.8, 14.9 | 945, 1,245 |
+| A new valuation in C++ | 1.0, 4.3 | 11.2, 28.6 | 2,055, 4,378 |
+| The whole of `kestrel value` | 14.7, 17.7 | 29.6, 35.2 | |
+| A watch in Python, using five records | 0.20, 0.31 | 0.22, 0.30 | 0.55, 1.2 |
+
 ## What was not built
 
 | Option | Why not |
