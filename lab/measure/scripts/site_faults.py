@@ -171,7 +171,8 @@ class Change:
         elif not (self.bundle / "server.toml").exists():
             kestrel(*self.placing, check=False)
         else:
-            self.server.kill()
+            if not (self.bundle / "move").exists():  # Otherwise it works until the new one has started.
+                self.server.kill()
             self.feed.succeed(self.server, self.bundle)
             return True
         return False

@@ -175,7 +175,7 @@ TEST(FeedClock, AStartWaitsForTheLastClockWhichHasASayHoweverLateItComes) {
   for (const Duration late : {10s, 200s}) {
     SimulatedClocks feed({0s, 0s, -1h});
     feed.servers[2].up = false;
-    feed.run(4s);
+    feed.run(FeedClock::kStartWait - 100ms);
     EXPECT_EQ(feed.last.time, FeedTime());
     EXPECT_EQ(feed.run(late), 0s);
     feed.restart(2);
