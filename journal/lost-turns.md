@@ -35,7 +35,10 @@ These are single runs on real processes at full size, on eight to eleven cores o
 | Valued `brief`, 70 terminals, standing portfolios | 0.002, 47.7, 57.6 | 0.002, 0.47, 2.6 |
 
 Half of those reads met the kill, and each of them now waits 3 s longer. Each of the three changes has a test in `LostTurn`, where the read takes 1.25 to 1.85 turns without it.
-`kestrel-lab grid --takeover-at` with 100 terminals showed the fault too, with a p99 of 84 s.
+`kestrel-lab grid --takeover-at` with 100 terminals showed the fault too, with a p99 of 84 s. It now gives 51.2 s, and 53.8 at worst, of 604 reads.
+
+At five times the declared loss the sums barely keep up, so the backlog is older than a successor goes back. In the grid, 213 reads at 5% loss took 46.3 s at the median and 47.8 at p99.
+With a takeover as well they took 50.2 and 111 s, and from power-on the median was 75 s either way.
 
 ## Bursts of 200 ms
 
