@@ -80,6 +80,9 @@ All but the search of three that become four warned only half of the voters, whi
 After a crash of all, the log opens in about 0.7 s. The feed clock then waited 5 s for the absent servers' clocks, which is now 3 s and still most of the time. A clock that comes later is judged as any newcomer's is.
 In the first story, the joiner spends 2 s on a sponsor that has just lost its quorum. With those cores overloaded by other tests the three took 7.5, 7.2 and 13.3 s. A large log adds its reading and two copies, which was not measured.
 
+`site_faults.py` struck three servers at three sites with 94 random faults, among them 12 old or empty disks, beside 6 moves. None of 2,524 acknowledged writes was lost, and no recovery was needed.
+A first run had stopped, since the script killed a moved server's old machine before the new one had taken its place, beside an empty disk. It now leaves that machine running.
+
 The cluster's 200 tests were run once on Debian 13's etcd 3.5.16. One failed, since it damaged random bytes of a file that 3.5 pads with 16 MB of zeros. It now damages those in use, and passes on both.
 
 ## What it cannot do
