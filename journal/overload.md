@@ -123,3 +123,24 @@ changes to models and pages, and the second also has the flat path and the rest 
 
 The slowest 1% are the batches of 20,000 records. By arithmetic one takes 55 ms of the link at 14 bytes an update, and 14 ms to parse, which leaves 11 ms for forwarding, planning, the commit and the terminal.
 An ordinary update waits 12.5 ms for its version. A shorter interval [was measured before](server-peak.md#versions-closer-together), and lengthens every read beyond the cache.
+
+Two later runs of `brief` at full size had three servers and one terminal on three cores, for 30 s. That link never [plans ahead](planning-ahead.md), and nothing was changed for it.
+
+| Milliseconds: median, p99 | First | Second | Target |
+|---|---|---|---|
+| From sending to the air | 21.7, 36.5 | 22.2, 37.3 | |
+| From sending until readable | 27.8, 62 | 28.8, 67 | 22, 40 |
+
+The servers' part alone takes the whole target, and 12.5 ms of it is the wait for a version. So the median needs a shorter interval, which the wait for whole records outranks.
+The terminal and the bench's link add 6 ms at the median and 25 to 30 at p99. Each run had four gaps, and we take that tail to be lost packets that only a later block mends, but did not trace it.
+
+## A standby's memory
+
+`consolidated` at scale 0.03 ran for six minutes, through three of its bursts. These are the resident megabytes of the two standbys and the broadcaster.
+
+| Seconds, about | 20 | 110 | 200 | 290 | 350 |
+|---|---|---|---|---|---|
+| Standbys | 295, 284 | 364, 354 | 394, 372 | 415, 386 | 420, 392 |
+| The broadcaster | 389 | 526 | 545 | 557 | 561 |
+
+The growth fell from about 45 MB a minute to 5, and had not stopped. No run of an hour was made. At full size a standby's machine used 7.5 to 8 GB with its etcd, and a broadcaster's 9 to 10.
