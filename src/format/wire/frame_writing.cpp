@@ -77,7 +77,7 @@ void put(Writer& out, const WordsFrame& frame) {
 
 void put(Writer& out, const ManifestFrame& frame) { write_manifest(out, frame); }
 
-void put_heading(Writer& out, const PageFrame& frame) {
+void put(Writer& out, const PageFrame& frame) {
   out.varint(frame.version);
   out.varint(frame.page);
   out.fixed(frame.group);
@@ -86,10 +86,6 @@ void put_heading(Writer& out, const PageFrame& frame) {
   out.fixed(frame.model);
   if (frame.group == kKeyGroup) put(out, frame.range);
   out.varint(frame.coded.size());
-}
-
-void put(Writer& out, const PageFrame& frame) {
-  put_heading(out, frame);
   out.raw(frame.coded);
 }
 
@@ -184,16 +180,6 @@ void write_frame(Bytes& payload, const Frame& frame) {
   Writer out(payload);
   out.fixed(static_cast<std::uint8_t>(frame.index() + 1));
   out.sized(body);
-}
-
-void write_page_heading(Bytes& heading, const PageFrame& frame) {
-  heading.clear();
-  Writer out(heading);
-  put_heading(out, frame);
-  const std::ptrdiff_t fields = std::ssize(heading);
-  out.fixed(static_cast<std::uint8_t>(Frame(PageFrame{}).index() + 1));
-  out.varint(fields + frame.coded.size());
-  std::ranges::rotate(heading, heading.begin() + fields);
 }
 
 ModelId model_id(GroupIndex group, ByteView model) {

@@ -242,9 +242,6 @@ using Frame = std::variant<ReportFrame, PageFrame, RowsFrame, ModelFrame, Window
 /// Appends the frame's kind, length and body.
 void write_frame(Bytes& payload, const Frame& frame);
 
-/// Replaces `heading` with the bytes that come before the coded slots in a page's frame.
-void write_page_heading(Bytes& heading, const PageFrame& frame);
-
 /// Takes the next frame, whose views point into the reader's bytes. Gives nothing for a kind that this
 /// release does not know. Throws FormatError.
 std::optional<Frame> read_frame(Reader& payload);
