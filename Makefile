@@ -45,7 +45,7 @@ SHIPPED := kestrel kestrel-receiver kestrel_library kestrel_c_library kestrel_ja
 sanitized = CC=clang-16 CXX=clang++-16 $(CONFIGURE) -B $(1) -DKESTREL_SANITIZE=$(2) $(JOINED) \
   && $(NINJA) -C $(1) $(3)
 
-.PHONY: all setup programs everything test lint tidy unit seeds ioredis tool-tests packages arm64 \
+.PHONY: all setup programs everything test lint tidy unit seeds ioredis tool-tests packages arm64 arm64-setup \
         end-to-end real-time real-time-unit package-tests \
         sanitize sanitized-program sanitized-build sanitized-unit sanitized-end-to-end sanitized-real-time \
         sanitized-real-time-unit fuzz-build fuzz races planted-changed planted-bugs upgrades release-samples demo package clean
@@ -105,10 +105,12 @@ packages: setup
 	$(NINJA) -C build/joined $(SHIPPED) kestrel-lab
 	cmake/slot packaging/build-packages build/joined
 
-# The terminal's packages for arm64, in build/arm64/packages.
-arm64:
+arm64-setup:
 	@tools/install-packages build release arm64
 	tools/fetch-sysroot arm64 build/arm64/sysroot
+
+# The terminal's packages for arm64, in build/arm64/packages.
+arm64: arm64-setup
 	$(CONFIGURE) -B build/arm64 --toolchain cmake/arm64.cmake -DKESTREL_TERMINAL_ONLY=ON -DKESTREL_RECEIVER=ON $(JOINED)
 	$(NINJA) -C build/arm64 kestrel-receiver kestrel_library kestrel_c_library read_recording
 	cmake/slot packaging/build-packages build/arm64
