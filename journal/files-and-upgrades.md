@@ -101,7 +101,7 @@ A manifest names the format that its release reads, and `kestrel upgrade follow`
 So such a trial blames no release, and the pause between tries doubles from 15 s to 15 minutes. Only a signed, fresh answer makes the change last.
 A test's daemon answered 5.1 s after the change, where 695f3921 took 7.5 s with its servers' restart. No second format exists yet, so that test changes only which line has the true air.
 
-**What this does not defend against.** Whoever has the root key can run code on every desk that has the timer on, as the daemon's user. A site that never hears a later signing installs the withdrawn one.
+**What this does not defend against.** Whoever has the root key can run code on every desk that has the timer on, as the daemon's user and as any other but root who reads with the command. The installer checks the modes of its own files and folders, but not of their parents. A site that never hears a later signing installs the withdrawn one.
 A release that passes its trial and fails later stays until `kestrel upgrade back`. Libraries inside other programs, and Debian's own, are not upgraded.
 
 ## Part 3: rebuilds, and the steps of an upgrade

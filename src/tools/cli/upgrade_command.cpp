@@ -24,7 +24,7 @@ constexpr Duration kLongestChangeoverPause = std::chrono::minutes(15);
 void require_own(const std::filesystem::path& path) {
   struct stat status {};
   if (stat(path.c_str(), &status) != 0) return;
-  if ((status.st_uid != 0 && status.st_uid != geteuid()) || (status.st_mode & S_IWOTH) != 0)
+  if ((status.st_uid != 0 && status.st_uid != geteuid()) || (status.st_mode & (S_IWGRP | S_IWOTH)) != 0)
     throw InputError(path.string() + " can be changed by another user, so nothing is installed");
 }
 
