@@ -1,7 +1,7 @@
 # The stops that are cured, and those that are left
 
 **Problem.** The known issues listed over twenty ways in which the feed stops, and did not say which of them a program could avoid. This entry gives each a verdict.
-No second reader has yet checked its proofs, so all that are not cured stay known issues.
+[A second reading](#a-second-reading-of-the-proofs) upheld only two of its eight proofs outright, so all that are not cured stay known issues.
 
 ## Cured
 
@@ -17,7 +17,7 @@ No second reader has yet checked its proofs, so all that are not cured stay know
 The status also changed. The feed is unhealthy while any batch has been refused within 3.5 s, which is longer than a batch waits to be refused. The tally of 5 to 10 s would have held up every rolling restart.
 One publisher that floods the link now makes the feed unhealthy, which is why refusals had been left out. A caution no longer says that writes are refused.
 
-## No program can avoid these
+## We argued that no program can avoid these
 
 Each assumes that a rebooted server's disk may be an old copy, as P6 allows.
 
@@ -49,3 +49,18 @@ Each assumes that a rebooted server's disk may be an old copy, as P6 allows.
 | `draft` takes names for steady. | Nothing was tried. |
 | A server on an empty disk has no models. | Models are saved for a restart. Fetching them with the checkpoint was not tried. |
 | One huge batch or list of seats holds up the air. | [Long blocks are broken up](bugs/large-batch-silences-a-slow-channel.md), and [a batch that the log cannot commit in time is refused](bugs/083-large-batch-on-slow-disks.md). A limit by the time to apply was not tried. |
+
+## A second reading of the proofs
+
+A model that wrote none of them checked the eight proofs by reading, and ran nothing. Two hold, three hold with a condition, and three do not hold as they are written.
+
+| Stop | Verdict | Why |
+|---|---|---|
+| One of three is silent, and a second has rebooted. So are two and a third of five. | It holds. | The silent ones must still be voters, and the others may have been cut off from both them and the air. Together with the rebooted one they are a majority, so they could have saved a write. |
+| One of three has lost its vote, and a second fails as it returns. | It holds only as a choice. | The argument shows that one of two stops must remain, and not that this one must. The two macros show that two particular rules fail. It should be listed as a trade. |
+| After a reboot of all, five wait beside two empty disks, or three beside the empty disk of one of two voters. | It holds for five, and not for three. | P6 allows five servers two empty disks beside an old one, and three holders save a write. It allows three servers only one disk that is old or empty, and the second world needs two. Within P6 the remaining voter is current and was in every quorum. So that wait is a caution beyond P6, which a program could drop. |
+| A seed is cut short by a reboot while a server is silent. | It does not hold. | The named test has five servers and one silent. A saved write is on three, so one of the four that answer has it even if another is an old copy. The silent and the rebooted one are no majority, and can acknowledge nothing. `VOTER_PROMISED` is expected to fail on a running seeder or a generation's number, not on a write. Of three, a seeder that has not rebooted knows that the generation was promised to itself. Only where the silent and the rebooted could be a majority does the first proof apply. |
+| A survivor that has rebooted waits. | It holds for a site of one server. | That server must also hear nothing of the others. If two survivors both answer, only one can have an old copy, so the other shows whether the sites were reunited. |
+| SIGHUP ends a server that is being loaded. | It holds for the program alone. | Whatever starts the server can ignore or block the signal first, and that lasts through the loading. The test itself has to undo this with `env --default-signal=HUP`. So the packaged service could avoid it. |
+| A load in which nearly every price moves by one factor is refused. | It holds. | A file that does not state its unit has the same bytes in both worlds, so a program must refuse both or load both. |
+| A starved machine answers almost nothing. | It does not hold. | The argument shows that the excess must wait or be refused. It does not show that the rest must fail too. A program that refused the excess cheaply would answer as much as its processors allow. |
