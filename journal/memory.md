@@ -17,6 +17,9 @@ Each server keeps 112 bytes in `/dev/shm/kestrel-UID/FEED-NAME`, which a crash o
 
 A disk that holds all of it is **proved**. A missing memory proves nothing, so the earlier rule then applies. So does a memory of another list of servers, or one in a folder that is not the user's alone, or is not in memory.
 
+The first process locks the file. A copy of its bundle used to take the file over and die on the port, which left a frozen memory that proved an old disk.
+A process that starts beside another now keeps no memory, and empties the file whenever it promises or votes. Refusing to start would stop copies of a feed that run in separate network namespaces.
+
 ## The rule
 
 A majority of the servers with proved disks may seed without the rest in two cases.
@@ -89,3 +92,5 @@ The cluster's 200 tests were run once on Debian 13's etcd 3.5.16. One failed, si
 
 A snapshot of a virtual machine with its memory defeats it, as it defeated the process's own memory. So does a run of release 0.6.0, which keeps none, followed by a copy from just before that run.
 A copy that is proved may lack a version which was committed but not saved. A silent server that had applied it then says "two histories" when it returns, and its disk must be emptied.
+That version may have aired. Each generation has its own lineage, so a terminal that heard it drops its cache and mixes nothing, but it does see a rewind. That is a [known issue](../docs/known-issues.md#rewinds).
+Remembering the last version heard would only narrow it, since a server can crash after etcd has stored an entry and before that airs. A cure must air a version only once a majority remember it, which adds a round trip to every update.

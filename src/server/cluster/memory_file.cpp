@@ -29,6 +29,12 @@ void require_private_memory(const std::filesystem::path& folder) {
   if (system.f_type != TMPFS_MAGIC) throw std::runtime_error(folder.string() + " is not in memory");
 }
 
+/// Unlike flock, this kind of lock changes from sole to shared with no gap.
+bool lock_memory(const os::Descriptor& file, int command, short type) {
+  struct flock whole = {.l_type = type};
+  return fcntl(file.get(), command, &whole) == 0;
+}
+
 }  // namespace
 
 std::filesystem::path memory_file_of(FeedId feed, const std::string& server) {
@@ -39,27 +45,36 @@ MemoryFile::MemoryFile(std::filesystem::path path) : path_(std::move(path)) {
   if (path_.empty()) return;
   try {
     require_private_memory(path_.parent_path());
-    if (exists(path_)) {
-      const os::Descriptor old(open(path_.c_str(), O_RDONLY | O_CLOEXEC), "cannot read " + path_.string());
-      StoredMemory stored;
-      if (read(old.get(), &stored, sizeof stored) == sizeof stored && stored.format == StoredMemory().format)
-        memory_ = stored.memory;
-      remove(path_);
+    file_ = {open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR),
+             "cannot open " + path_.string()};
+    // Every process keeps a shared lock, so the sole one succeeds only if no other is left.
+    owns_ = lock_memory(file_, F_OFD_SETLK, F_WRLCK);
+    if (!lock_memory(file_, F_OFD_SETLKW, F_RDLCK)) os::throw_errno("cannot lock " + path_.string());
+    if (!owns_) {
+      spdlog::warn("log: another process has {}, so a crash of this one will count as a reboot",
+                   path_.string());
+      return;
     }
-    file_ = {open(path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR),
-             "cannot make " + path_.string()};
-    write();
+    StoredMemory stored;
+    if (read(file_.get(), &stored, sizeof stored) == sizeof stored && stored.format == StoredMemory().format)
+      memory_ = stored.memory;
   } catch (const std::runtime_error& error) {
     give_up(error);
   }
 }
 
+/// A child that is being started shares the descriptor for a moment, and would keep the lock as long.
+MemoryFile::~MemoryFile() { lock_memory(file_, F_OFD_SETLK, F_UNLCK); }
+
 void MemoryFile::set(const Memory& memory) {
   if (std::exchange(memory_, memory) == memory || file_.get() < 0) return;
   try {
-    write();
+    if (owns_) {
+      write();
+    } else if (memory != Memory{.list = memory.list}) {
+      erase();
+    }
   } catch (const std::runtime_error& error) {
-    unlink(path_.c_str());
     give_up(error);
   }
 }
@@ -71,7 +86,13 @@ void MemoryFile::write() {
     os::throw_errno("cannot write " + path_.string());
 }
 
+/// The file stays, since it bears the locks.
+void MemoryFile::erase() {
+  if (ftruncate(file_.get(), 0) != 0) os::throw_errno("cannot empty " + path_.string());
+}
+
 void MemoryFile::give_up(const std::runtime_error& error) {
+  if (file_.get() >= 0) unlink(path_.c_str());
   file_ = {};
   spdlog::warn("log: {}, so a crash of this server will count as a reboot", error.what());
 }

@@ -90,6 +90,35 @@ TEST(MemoryFile, KeepsNothingInAFolderThatOthersMayWrite) {
   EXPECT_FALSE(outlasts());
 }
 
+TEST(MemoryFile, StaysCurrentThoughACopyOfItsServerStartsAndEnds) {
+  const os::ScratchFolder folder("/dev/shm");
+  const std::filesystem::path file = folder.path() / "a";
+  {
+    MemoryFile live(file);
+    live.set({.list = 1, .generation = 4});
+    MemoryFile(file).set({.list = 1});
+    live.set({.list = 1, .generation = 5});
+    MemoryFile(file).set({.list = 2});
+  }
+  EXPECT_EQ(MemoryFile(file).get().generation, 5);
+}
+
+TEST(MemoryFile, IsNotBelievedOnceASecondProcessHasGoneOnWithoutIt) {
+  const os::ScratchFolder folder("/dev/shm");
+  const std::filesystem::path file = folder.path() / "a";
+  for (const Memory& later : {Memory{.generation = 5}, Memory{.trusted = {5}}}) {
+    auto first = std::make_unique<MemoryFile>(file);
+    first->set({.generation = 4});
+    auto second = std::make_unique<MemoryFile>(file);
+    EXPECT_EQ(second->get(), Memory());
+    first.reset();
+    EXPECT_EQ(MemoryFile(file).get(), Memory());
+    second->set(later);
+    second.reset();
+    EXPECT_EQ(MemoryFile(file).get(), Memory());
+  }
+}
+
 TEST(Supervisor, EmptyFoldersStartNoLog) {
   TestCluster cluster(3);
   cluster.start_all();
