@@ -7,18 +7,22 @@
 These are three runs of each commit, in turn, on 32 quiet cores. Three servers, 15 terminals and the bench shared them, and kept about 24 busy on average.
 No run broke a promise or refused a write.
 
-| | 0.6.0 | 3fec27ec |
-|---|---|---|
-| Thousands of updates taken a second, of 1,156 | 737, 790, 688 | All, in each |
-| Furthest behind, s | 42, 41, 45 | **8.3, 6.6, 7.0** |
-| Takeovers with no fault | 1, 0, 1 | 0, 0, 0 |
-| Acknowledgement: median; 99%, s | 3.2, 2.9, 3.4; 5.8, 6.0, 6.3 | 0.20, 0.18, 0.18; 1.8, 1.9, 2.6 |
-| 26 reads of new prices, the slowest, s | 0.07, 0.06, 0.10 | **1.6, 3.4, 2.8** |
-| 17 of whole records: median; slowest, s | 24, 22, 26; 27, 26, 30 | 20, 28, 16; **unanswered, 47, 46** |
-| A server's peak memory, GB | 9.2, 9.3, 9.3 | 9.7, 9.7, 9.7 |
-| Mbit/s of pages, outside the burst | 71 to 131 | 78 to 135 |
+| | 0.6.0 | 3fec27ec | 0.6.0 again | 7766f197 |
+|---|---|---|---|---|
+| Thousands of updates taken a second, of 1,156 | 737, 790, 688 | All, in each | 891, 896, 694 | All, in each |
+| Furthest behind, s | 42, 41, 45 | **8.3, 6.6, 7.0** | 39, 40, 43 | **7.8, 8.5, 5.7** |
+| Takeovers with no fault | 1, 0, 1 | 0, 0, 0 | 0, 0, 2 | **0, 1, 1** |
+| Acknowledgement: median; 99%, s | 3.2, 2.9, 3.4; 5.8, 6.0, 6.3 | 0.20, 0.18, 0.18; 1.8, 1.9, 2.6 | 2.7, 2.7, 3.0; 4.3, 5.0, 15 | 0.17, 0.27, 0.18; 1.8, 2.6, 2.2 |
+| 26 reads of new prices, the slowest, s | 0.07, 0.06, 0.10 | **1.6, 3.4, 2.8** | 0.11, 0.06, 0.14 | **3.4, 1.5, 3.0** |
+| 17 of whole records: median; slowest, s | 24, 22, 26; 27, 26, 30 | 20, 28, 16; **unanswered, 47, 46** | 32, 32, 19; 42, 37, 24 | 13, 15, 12; **23, 25, 20** |
+| A server's peak memory, GB | 9.2, 9.3, 9.3 | 9.7, 9.7, 9.7 | 9.3, 9.4, 9.3 | 10.2, 9.9, 9.9 |
+| Mbit/s of pages, outside the burst | 71 to 131 | 78 to 135 | 67 to 115 | 111 to 168 |
 
-In the burst, about five of the broadcaster's threads queued for a core at any moment.
+In the burst, about five of the broadcaster's threads queued for a core at any moment at 3fec27ec, and six or seven at 7766f197.
+
+The last two columns are a later set of runs, in which those two builds took turns. At 7766f197 every read of whole records was answered, but two runs had a takeover with no fault, which we did not trace.
+The cores waited 66 core seconds for the host in the first of those two, and under one in the other. The answer age's 99% was 2.1, 2.1 and 1.6 s, against 4.7, 4.8 and 4.4 s for 0.6.0.
+Four of the five groups of terminals peaked at 103 to 114 MB, against 91 to 104 MB, and the fifth at 801 to 810 MB, against 732 to 747 MB.
 
 ## The question
 

@@ -65,7 +65,7 @@ Queuing is summed over a process's threads. A terminal sleeps for the rest, wait
 - **A valuation on `market` computes** for 32 ms, which is seven times a read of its prices.
 - **`wide` with 1,000 has a tail of queuing.** The machine was 9 to 28% idle, and the slowest tenth met no more gaps, faults or snapshots than the rest. Terminals queued for 3.5 times as long as they ran, since one batch of packets wakes many at once.
 
-## After the speed work of 0.7.0
+## After the first speed work of 0.7.0
 
 Release 0.6.0 (bfdabda4) and 2ffdb78f took turns on 32 quiet cores, three times each, at full size. No run broke a promise or refused a write.
 Later commits changed what a full cache gives up, and are not in these figures. Both builds played workloads from the later generator, through the later scripts.
@@ -152,8 +152,89 @@ We did not measure `consolidated`, `memo` or `brief` with 1,000 terminals, or th
   The slowest tenth spent under 1 ms in gaps on average, and at most 1% of them met the kill. So the tail is not the air's, and we take it to be the queuing that remains.
 - **Whole records from power-on on `wide` have a slower median,** 26 s against 22 s in two of the three runs of 0.6.0. Their 99% is much better.
 
+## After the second speed work of 0.7.0
+
+Release 0.6.0 (bfdabda4) and 79a212ec took turns on 32 quiet cores, three times each, at full size. No run of `memo` or the valued `brief` broke a promise, refused a write or dropped a datagram at a terminal.
+
+    taskset -c 0-11 lab/measure/scripts/crowd.py memo --terminals 100 --seconds 120 --tail-seconds 80 --kill-broadcaster-at 90 --late-share 0.3
+    taskset -c 12-23 lab/measure/scripts/crowd.py brief --valuations --terminals 70 --seconds 120 --tail-seconds 40 --kill-broadcaster-at 90 --late-share 0.3
+    taskset -c 24-27 lab/measure/scripts/valuation_waits.sh build/kestrel build/kestrel-lab brief 1
+    KESTREL_BUILD=$PWD/build taskset -c 28-31 lab/measure/scripts/crashes.py
+
+All four ran side by side, with the later scripts and generator, and the crowds had the seeds 7501, 7502 and 7503. `memo` had 12 cores, where it had 16 above, so compare its two builds only with each other.
+The valued `brief` ran on 79a212ec beside both builds, so that they had the same neighbour. It thus has six runs, two for each seed. The cores waited for the host for 3, 13 and 9 core seconds in the later build's turns, and for 1 to 2 in those of 0.6.0.
+
+Each cell has the runs in order, in seconds.
+
+| Run | Phase | Build | Count | Limit | Half | 90% | 99% | Last |
+|---|---|---|---|---|---|---|---|---|
+| `memo`, 100 | Prices from power-on | 0.6.0 | 16, 17, 17 | 1.2 | 2.6, 3.0, 15.0 | | 16.4, 16.0, 17.2 | 16.4, 16.0, 17.2 |
+| | | After | 16, 17, 17 | | 2.8, 4.2, 15.3 | 15.7, 15.5, 16.2 | 16.2, 16.2, 16.3 | 16.2, 16.2, 16.3 |
+| | Whole records from power-on | 0.6.0 | 12, 11, 12 | 41 | 74.5, 74.2, 74.3 | | 75.9, 75.2, 75.3 | 75.9, 75.2, 75.3 |
+| | | After | 12, 11, 12 | | 66.7, 64.6, 64.6 | 68.7, 67.4, 68.7 | 69.9, 68.6, 69.4 | 69.9, 68.6, 69.4 |
+| | New prices | 0.6.0 | 222, 194, 167 | 0.001 | 0.0054, 0.0051, 0.0052 | | 0.014, 0.021, 0.012 | 0.026, 0.033, 0.017 |
+| | | After | 222, 194, 167 | | 0.0051, 0.0059, 0.0057 | 0.0092, 0.010, 0.0090 | 0.020, 0.027, 0.013 | 0.091, 0.047, 0.022 |
+| | **New whole records** | 0.6.0 | 213, 190, 184 | 29 | 55.2, 55.2, 55.2 | | 56.4, 56.0, 56.0 | 56.7, 57.4, 56.3 |
+| | | After | 213, 190, 184 | | **49.3, 49.9, 49.8** | 50.6, 50.6, 50.6 | **53.5, 52.5, 51.1** | 54.7, 54.1, 53.4 |
+| | Standing portfolios | 0.6.0 | 469, 454, 465 | 0.001 | 0.0013, 0.0013, 0.0012 | | 12.6, 11.6, 11.3 | 15.2, 14.7, 14.3 |
+| | | After | 469, 454, 465 | | 0.0014, 0.0015, 0.0014 | 0.0032, 0.0037, 0.0033 | 2.1, 2.4, 1.4 | 5.4, 8.2, 4.7 |
+| | Pinned reads of two steps | 0.6.0 | 51, 47, 46 | | 14.1, 2.9, 2.0 | | | Never, 110, never |
+| | | After | 51, 47, 46 | | 12.2, 4.3, 1.8 | | | 105, never, never |
+| `brief`, 70, valued | A valuation from power-on | After | 20 or 21 | 1.2 | 15.0, 15.3, 15.3, 15.3, 15.3, 15.3 | 16.6, 16.0, 15.6, 15.5, 15.5, 15.5 | As the last | 16.7, 16.2, 15.6, 15.6, 15.9, 15.9 |
+| | **A new valuation** | After | 270 to 300 | 0.001 | **0.013, 0.014, 0.012, 0.015, 0.013, 0.013** | 0.020, 0.021, 0.018, 0.023, 0.020, 0.021 | 0.062, 0.052, 0.032, 0.035, 0.033, 0.030 | 0.074, 0.061, 0.053, 0.053, 0.067, 0.062 |
+| | Standing portfolios | After | 322 to 333 | 0.001 | 0.0010 to 0.0013 | 0.0029 to 0.0043 | 0.11, 0.070, 0.15, 0.046, 0.077, 0.038 | 2.5, 1.7, 1.3, 1.3, 5.9, 5.9 |
+| `brief`, `kestrel value` | From power-on | 0.6.0 | 1 | 1.2 | | | | 59.0, 58.9, 59.1 |
+| | | After | 1 | | | | | 15.0, 14.9, 14.9 |
+| | Tuned in | 0.6.0 | 5 | 0.001 | 42.8, 42.6, 42.7 | | | 43.3, 43.1, 43.2 |
+| | | After | 5 | | 0.035, 0.037, 0.031 | | | 0.039, 0.038, 0.035 |
+| `crashes.py` | A crashed majority starts, to an acknowledgement | 0.6.0 | 3 | | | | | None came in 15 s |
+| | | After | 3 | | 4.2, 4.7, 4.1 | | | 4.5, 4.9, 4.6 |
+
+The next table gives the percent of a core for one process, as the range of the runs. A terminal writes under 5 kB/s to disk.
+
+| Run | Build | A terminal: computing, kernel, queued | A server: the same | Its etcd: the same | Their disk, MB/s | The bench's link, in the kernel |
+|---|---|---|---|---|---|---|
+| `memo`, 100 | 0.6.0 | 2.4–2.6, 0.4, 1.2–1.3 | 36–37, 14–15, 35–37 | 8–9, 9, 24–26 | 7.0–7.1 | 19 |
+| | After | 2.0–2.1, 0.4, 0.9–1.0 | 35–44, 15–18, 34–45 | 8–9, 9, 24–27 | 6.8–7.1 | 18–19 |
+| `brief`, 70, valued | After | 3.8–4.3, 0.7, 5.6–6.6 | 35–41, 15–19, 48–62 | 8–9, 9, 30–34 | 6.2–6.7 | 17–19 |
+
+### The targets
+
+Waits are at the 99%. The answer age's 99% met its target of 1 s in every run. On `memo` it was 0.35, 0.33 and 0.33 s for 0.6.0, and 0.32, 0.33 and 0.33 s after. On the valued `brief` it was 0.55 s in the first run, and 0.33 to 0.34 s in the rest.
+
+| What | Target | 0.6.0 | After | Verdict |
+|---|---|---|---|---|
+| New whole records on `memo` | 47 s | 56.4, 56.0, 56.0 | 53.5, 52.5, 51.1 | Missed |
+| The same from power-on | 63 s | 76, 75, 75 | 70, 69, 69 | Missed |
+| A valuation through the library | 10 ms | | 62, 52, 32, 35, 33, 30 | Missed |
+| The whole command, slowest of five | 50 ms | 43 s | 39, 38, 35 | Hit |
+| A valuation from power-on, at 1% loss | 17 s | | 16.7, 16.2, 15.6, 15.6, 15.9, 15.9 | Hit |
+| A terminal's share of a core on `memo` | 2.5% | 3.3, 3.3, 3.1 | 2.65, 2.78, 2.66 | Missed |
+| The same on the valued `brief` | | | 5.2, 5.4, 5.2, 5.7, 5.3, 5.4 | |
+| Its peak memory on `memo` | 80 MB | 93, 94, 89 | 88, 88, 87 | Missed |
+| The same on the valued `brief` | | | 88, 88, 90, 88, 87, 87 | |
+| Send to readable on `memo`: median; 99% | 22; 40 ms | 74, 74, 74; 273, 270, 268 | 104, 104, 107; 287, 289, 291 | **Missed, and worse than 0.6.0** |
+| The same on the valued `brief` | | | 29, 30, 29, 31, 31, 29; 180, 74, 68, 71, 75, 74 | |
+| Broadcaster lost, to new versions, on `memo`: median; 99% | 0.7 s | 0.90, 0.63, 0.63; 1.06, 0.81, 0.83 | 0.68, 0.64, 0.66; 0.87, 1.01, 0.85 | Missed at the 99% |
+| The same on the valued `brief`, at the 99% | 0.7 s | | 1.08, 0.58, 0.63, 0.61, 0.64, 0.59 | Hit in five runs of six |
+
+We did not measure `wide`, or any crowd of 1,000, again. [The runs of `consolidated`](three-sites.md#what-32-cores-showed) have their own page.
+
+### Why the last were last
+
+- **No new read of whole records on `memo` takes a further turn now, and none was left open.** The median is about 5.5 s quicker than in 0.6.0, and 2 to 3 s slower than at 2ffdb78f.
+  Of the slowest tenth, 79 to 100% met the kill, against 41 to 47% of the rest. They spent 1.5 to 1.9 s in gaps, against 1.2 to 1.4 s. Terminals gave up 3, 5 and 8 gaps, against 4, 6 and 7 in 0.6.0.
+- **The slowest pinned reads on `memo` take over 100 s in both builds.** In two runs of each build at least one was still open at the end, which came 80 s after the last read was asked. These runs do not show that those would have ended.
+- **Updates on `memo` become readable 30 ms later than in 0.6.0 at the median,** in all three runs. We did not trace it. The slowest update took 0.67, 0.76 and 2.6 s, against 0.88, 0.70 and 8.3 s.
+  Release 0.6.0 itself took over twice as long as in the runs on 16 cores, and its terminals used little more than half of the processor time. We do not know why. So most of the fall in a terminal's share since those runs is not the product's gain.
+- **New prices on `memo` have a slightly longer tail than in 0.6.0** in each pair of runs, by 1 to 6 ms at the 99%. We did not trace that either.
+- **A valuation takes about half as long as at 2ffdb78f.** Its slowest tenth spent 4 to 17 ms in gaps on average, against under 0.1 ms for the rest, and none met the kill.
+  Of that tenth, 7 to 19% ran beside a pinned read, against 2 to 4% of the rest. Terminals still queued for about 1.25 times as long as they ran.
+- **Standing portfolios on the valued `brief` have a 99% of at most 0.15 s,** where it was about 40 s.
+
 ### What now stands in the way
 
-- On `memo`, the reads that take a further turn come first. The median is already at the target, so the rest can only come from the air's shares.
-- A valuation's median is 24 to 32 ms, so the usual case must become three times quicker before its tail matters.
-- On `wide`, a terminal still computes for twice the 0.74% that hearing the link takes, and the machine is only about 30% idle.
+- New whole records on `memo` wait for the link. Nine in ten end within 50.6 s, so even the median needs a shorter turn to reach 47 s. The largest group of fields has 54% of the air, parity 13%, reports 12% and repair 5%.
+- Send to readable on `memo` is the clearest loss against 0.6.0, and its cause is unknown. It should be traced first, on 12 cores and on 16.
+- A valuation's median is 12 to 15 ms, which is still above the target for its 99%.
+- A terminal on `memo` needs up to a tenth less processor time and memory.
