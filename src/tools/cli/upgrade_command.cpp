@@ -57,7 +57,7 @@ struct Upgrade {
     const auto add = [&](const char* name, decltype(step) chosen, const char* summary) {
       CLI::App* command = app.add_subcommand(name, summary)->callback([this, chosen] { step = chosen; });
       command->option_defaults()->always_capture_default();
-      command->add_option("--config", terminal_file, "The feed's terminal.toml")->envname("KESTREL_TERMINAL");
+      command->add_option("--config", terminal_file, "The feed's terminal.toml");
       command->add_option("--state", state_folder, "The daemon's state folder");
       command->add_option("--releases", releases, "Where releases are kept: the daemon's KESTREL_RELEASES");
       command->add_option("--daemon", daemon, "The daemon's address that needs no TLS or token");
