@@ -36,3 +36,19 @@ The other options were to move every row as proposed, which would have hidden si
 | A load in parts mixes old and new records. | It holds. Each answer is one committed version, and carries the warning. |
 | `recover`, `survive`, `unwatched` and `optional` can lose updates. | It holds. `create` sets neither list. |
 | The other rows under "Stops" and "The rest" | Most only wait, abort or refuse, but none is impossible to mend, so all stay known issues. Three do harm: the dropped witnesses, the overlooked servers, and the new key under an old serial. |
+
+## The tests that show the limits
+
+Each is an expected failure.
+
+| Limit | Tests |
+|---|---|
+| A file of instruments that means something else | `ResavedFiles.AnotherDaysPricesInANearCurrencyAreRefused`, `ResavedFiles.ASlipAmongPricesInOrderIsRefused`, `Twins.AlsoIfTheirNumbersKeepNoOrder`, `FilesEnd.NorDoesOneUnderANewKey`, `Draft.NorOneUnderAnUnknownLabel` |
+| Holdings that mean something else | `Names.ABareTickerOfAnotherMarketIsNotValued`, `WholeFiles.NoTrickyOnePassesUnderTheLayoutOfAnOrdinaryOne` |
+| Plain writes that race | `ClosedConnection.SoDoThoseThatAreCloserThanTheServersClocks`, `ClosedConnection.NorOneOfAnOlderConnectionThatAlsoClosesAtOnce` |
+| Silent loss beyond the last listener | `test_no_write_is_acknowledged_that_is_lost_beyond_the_last_relay` |
+| A busy channel holds others behind | `Channels.NorDoesThatOfOneWhichAnotherReadTouches` |
+| Two programs' overlapping calls | `test_an_awaited_answer_is_no_older_than_another_programs` |
+| Seats' numbers air in clear | `Seats.AreNotNamedToADishWithNoFile` |
+| A terminal that slept through a renewal | `SleepingSeats.SoDoThoseOfALongOne`, `SleepingSeats.SoDoThoseOfOneThatHasGrownLongSinceItWasRenewed` |
+| Floods and forged packets | `Seals.AreMendedThoughTwoSumsAreForged`, `Relay.KeepsItsRateForTheFeedWhileAStrangerFloodsIt` |

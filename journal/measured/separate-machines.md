@@ -42,7 +42,7 @@ counted that report's five batches as P1 violations.
     lab/measure/machines/trial.py prepare market trial --seconds 390 --terminals 1000 \
         --servers a b c --uplink up --relays r{1..4} --sites site{1..16}
 
-Then run [the parts](../../docs/testing.md#on-separate-machines) with `--seconds 430` and without `--real-delay`. This is one run, at commit df074f5, and **it lasted 430 s,
+Then run [the parts](../../lab/measure/machines/README.md) with `--seconds 430` and without `--real-delay`. This is one run, at commit df074f5, and **it lasted 430 s,
 short of the 10 minutes aimed for**. The load was full size, and each terminal had its own 1% loss. The broadcaster and its etcd member
 were killed at 195 s, and started again 10 s later. etcd's leadership was not moved first.
 

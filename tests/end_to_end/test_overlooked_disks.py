@@ -38,7 +38,7 @@ def put_back(server):
 
 
 def go_back(feed, put=put_back):
-    """The steps under "Two histories" in docs/operations.md."""
+    """The steps under "Undoing a restore" in docs/recovery.md."""
     wait_until(lambda: all(map(has_kept_discards, feed.servers)), "the copies")
     feed.kill()
     for server in feed.servers:

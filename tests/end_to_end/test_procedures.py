@@ -1,4 +1,4 @@
-"""The procedures of docs/operations.md, step by step, with TLS, a publisher and a running terminal."""
+"""The manual's procedures for operators, step by step, with TLS, a publisher and a running terminal."""
 
 import re
 import shutil

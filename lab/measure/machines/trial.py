@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Plays a workload on separate machines and checks it. docs/testing.md has the steps."""
+"""Plays a workload on separate machines and checks it. README.md has the steps."""
 
 import argparse
 import contextlib

@@ -1,5 +1,5 @@
 // The rule for old and empty disks, without I/O: what one supervisor does next, given what all have said.
-// model/ checks the same rule, and docs/architecture.md explains it.
+// model/ checks the same rule, and README.md explains it.
 #pragma once
 
 #include "server/cluster/member_status.h"

@@ -1,4 +1,4 @@
-// What a server says about itself. docs/operations.md describes each member.
+// What a server says about itself. docs/formats/status.md describes it.
 #pragma once
 
 #include <string>

@@ -7,7 +7,7 @@
 
 namespace kestrel::status {
 
-/// What one server says of itself. docs/operations.md describes each member.
+/// What one server says of itself. docs/formats/status.md describes it.
 using Report = nlohmann::ordered_json;
 
 /// Stands for the report of a server that did not answer.
