@@ -1,4 +1,4 @@
-// The JSON that the HTTP interface and the commands' --json share. docs/apis.md describes it.
+// The JSON that the HTTP interface and the commands' --json share. docs/formats/http.md describes it.
 #pragma once
 
 #include "kestrel/tape.h"
