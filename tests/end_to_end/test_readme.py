@@ -1,6 +1,7 @@
-"""The commands of the README and of the quick start, run as they are written."""
+"""The commands of the README, the quick start and the trading day, run as they are written."""
 
 import json
+import re
 import shutil
 import subprocess
 import textwrap
@@ -49,14 +50,27 @@ def test_the_first_screen_works_with_any_file(file, tmp_path):
     assert {name: float(value or 0) for name, value in values.items()} == {"bid": 164, "ask": 165}
 
 
-def test_the_quick_start_values_a_portfolio(tmp_path):
+def follow_the_quick_start(tmp_path, later_page=""):
     (tmp_path / "examples").symlink_to(ROOT / "examples")
     (tmp_path / "build").mkdir()
     (tmp_path / "build" / "kestrel").symlink_to(KESTREL)
     page = (ROOT / "docs" / "quick-start.md").read_text().partition("## Make a feed")[2]
+    page += re.sub(r"```.*?```", "", later_page, flags=re.DOTALL)
     steps = "\n".join(line for line in page.splitlines() if line.startswith("    "))
     script = f"trap 'kill $(jobs -p); wait' EXIT\n{steps}"
     # `timeout` ends the shell with a signal that runs its trap, so no server outlives a failure.
     command = ["timeout", str(DEADLINE_S), "bash", "-ec", script]
-    output = subprocess.check_output(command, cwd=tmp_path, text=True)
+    return subprocess.check_output(command, cwd=tmp_path, text=True)
+
+
+def test_the_quick_start_values_a_portfolio(tmp_path):
+    output = follow_the_quick_start(tmp_path)
     assert "10,654.40 USD" in output and "2 of 2 positions" in output
+
+
+def test_the_trading_day_runs_on_the_quick_starts_feed(tmp_path):
+    output = follow_the_quick_start(tmp_path, (ROOT / "docs" / "trading-day.md").read_text())
+    assert "Gain 1,466.00 USD\nDay's change 166.00 USD" in output
+    assert "US0378331005 is counted, but its status is 'halted'" in output
+    assert "-1  last=164.66  volume=300" in output
+    assert '"Total",' in output
