@@ -192,6 +192,12 @@ class Servers:
         for server in servers:
             self._processes[server].wait()
 
+    def lose_memory(self, *servers: int) -> None:
+        """They are off, and their machines reboot."""
+        for server in servers:
+            (memory,) = Path("/dev/shm").glob(f"kestrel-*/*-s{server + 1}")
+            memory.unlink()
+
     def restart(self, *servers: int) -> None:
         self.kill(*servers)
         time.sleep(0.3)

@@ -35,6 +35,10 @@ def test_a_revocation_a_replay_a_new_key_and_a_second_site_keep_every_promise():
         assert found[promise] == "kept"
 
 
+def test_reboots_keep_every_promise():
+    assert verdicts("--scenario", "reboots", "--rate-factor", 10, "--cache-factor", 10)["P1 saved"] == "kept"
+
+
 def test_a_run_keeps_every_promise_and_its_doctored_record_does_not(tmp_path):
     folder = tmp_path / "run"
     routes = {"Snapshots undone", "Snapshots from history"}  # Only `crowded` is sure to meet both.

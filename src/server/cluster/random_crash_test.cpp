@@ -1,5 +1,5 @@
-// Crashes at random moments, most of them in the middle of a join or a seed, while every server tries to
-// write.
+// Crashes and reboots at random moments, most of them in the middle of a join or a seed, while every server
+// tries to write.
 #include <atomic>
 #include <numeric>
 #include <random>
@@ -91,8 +91,27 @@ std::optional<std::size_t> spoil(TestCluster& cluster, std::size_t server, std::
   return empties ? std::optional(server) : std::nullopt;
 }
 
+/// Turns crashes into reboots. It has dice of its own, so a story has the same faults with it and without.
+class Reboots {
+ public:
+  Reboots() = default;
+  explicit Reboots(unsigned seed) : random_(~seed) {}
+
+  /// Of the servers that are off, either all reboot or each may.
+  void strike(TestCluster& cluster) {
+    if (!random_) return;
+    const bool all = (*random_)() % 2 == 0;
+    for (std::size_t server = 0; server < cluster.size(); ++server) {
+      if (!cluster.runs(server) && (all || (*random_)() % 2 == 0)) cluster.reboot(server);
+    }
+  }
+
+ private:
+  std::optional<std::mt19937> random_;
+};
+
 /// Ends healthy. One disk is spoiled, at most once.
-void play_round(TestCluster& cluster, Claims& claims, std::mt19937& random) {
+void play_round(TestCluster& cluster, Claims& claims, std::mt19937& random, Reboots& reboots) {
   const std::size_t victim = random() % cluster.size();
   const unsigned spoiling = 1 + random() % 5;
   std::optional<std::size_t> emptied;
@@ -103,6 +122,7 @@ void play_round(TestCluster& cluster, Claims& claims, std::mt19937& random) {
     if (step == 0 || step == spoiling) cluster.crash(victim);
     if (step == 0) cluster.save_disk(victim);
     if (step == spoiling) emptied = spoil(cluster, victim, random);
+    reboots.strike(cluster);
     cluster.start_all();
   }
   ASSERT_TRUE(heals(cluster, emptied));
@@ -110,7 +130,7 @@ void play_round(TestCluster& cluster, Claims& claims, std::mt19937& random) {
 
 /// Ends healthy. A minority stays away for about as long as its removal takes, and then others restart. The
 /// first of those has a spoiled disk.
-void play_absence(TestCluster& cluster, Claims& claims, std::mt19937& random) {
+void play_absence(TestCluster& cluster, Claims& claims, std::mt19937& random, Reboots& reboots) {
   std::vector<std::size_t> servers(cluster.size());
   std::iota(servers.begin(), servers.end(), 0);
   std::ranges::shuffle(servers, random);
@@ -125,29 +145,38 @@ void play_absence(TestCluster& cluster, Claims& claims, std::mt19937& random) {
   write_for(cluster, claims, SilentVoters::kPatience + std::chrono::milliseconds(random() % 1500));
   for (const std::size_t server : restarted) cluster.crash(server);
   const std::optional<std::size_t> emptied = spoil(cluster, restarted[0], random);
+  reboots.strike(cluster);
   for (const std::size_t server : restarted) cluster.start(server);
   write_for(cluster, claims, std::chrono::milliseconds(random() % 6000));
   cluster.start_all();
   ASSERT_TRUE(heals(cluster, emptied));
 }
 
-class RandomCrashes : public testing::TestWithParam<std::size_t> {};
-INSTANTIATE_TEST_SUITE_P(Supervisor, RandomCrashes, testing::Values(3, 5));
+/// --gtest_random_seed=N plays another story, and with --gtest_shuffle --gtest_repeat=N many.
+unsigned seed_of_story() {
+  return GTEST_FLAG_GET(random_seed) != 0 ? testing::UnitTest::GetInstance()->random_seed() : 1;
+}
 
-// --gtest_random_seed=N plays another story, and with --gtest_shuffle --gtest_repeat=N many.
-TEST_P(RandomCrashes, LoseNoAcknowledgedWriteAndCommitNoRefusedOne) {
-  const bool chosen = GTEST_FLAG_GET(random_seed) != 0;
-  std::mt19937 random(chosen ? testing::UnitTest::GetInstance()->random_seed() : 1);
-  TestCluster cluster(GetParam());
+void play_story(std::size_t servers, int rounds, Reboots reboots) {
+  std::mt19937 random(seed_of_story());
+  TestCluster cluster(servers);
   ASSERT_NO_FATAL_FAILURE(cluster.create());
   cluster.append(0, 1, 1);
   Claims claims;
-  for (int round = 0; round < 2; ++round) ASSERT_NO_FATAL_FAILURE(play_round(cluster, claims, random));
-  ASSERT_NO_FATAL_FAILURE(play_absence(cluster, claims, random));
+  for (int round = 0; round < rounds; ++round)
+    ASSERT_NO_FATAL_FAILURE(play_round(cluster, claims, random, reboots));
+  ASSERT_NO_FATAL_FAILURE(play_absence(cluster, claims, random, reboots));
   for (std::size_t server = 0; server < cluster.size(); ++server) {
     EXPECT_GT(claims.expect_kept_by(cluster.log(server)), 0);
   }
 }
+
+class RandomCrashes : public testing::TestWithParam<std::size_t> {};
+INSTANTIATE_TEST_SUITE_P(Supervisor, RandomCrashes, testing::Values(3, 5));
+
+TEST_P(RandomCrashes, LoseNoAcknowledgedWriteAndCommitNoRefusedOne) { play_story(GetParam(), 2, Reboots()); }
+
+TEST_P(RandomCrashes, NorDoReboots) { play_story(GetParam(), 1, Reboots(seed_of_story())); }
 
 }  // namespace
 }  // namespace kestrel::cluster

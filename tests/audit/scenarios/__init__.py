@@ -48,6 +48,7 @@ SCENARIOS = {
     "loads": Scenario(publishing.load_files),
     "flood": Scenario(publishing.overfill_the_air),
     "five": Scenario(disks.replace_two_of_five, servers=5),
+    "reboots": Scenario(disks.reboot_machines, servers=None),
     "lone": Scenario(disks.roll_back_a_lone_server, servers=1),
     "old-disks": Scenario(disks.roll_back_every_disk),
     "damage": Scenario(disks.damage_one_disk_at_a_time),

@@ -48,6 +48,16 @@ def replace_two_of_five(feed: Feed) -> None:
     feed.await_answers("a start with two empty disks")
 
 
+def reboot_machines(feed: Feed) -> None:
+    """The other scenarios only crash servers, whose memories then prove their disks."""
+    site = feed.site
+    for kind in ("copy disk", "kill all", "roll back", "kill a minority", "empty"):
+        feed.faults.inflict(kind, lambda _: site.lose_memory(*site.stopped()))
+        time.sleep(feed.dice.uniform(1, 2))
+    feed.faults.inflict("kill all", site.lose_memory)
+    feed.await_answers("one machine rebooted while the others crashed")
+
+
 def roll_back_a_lone_server(feed: Feed) -> None:
     """The same copy comes back twice, and terminals restart with caches that they saved in a lost branch."""
     disk = feed.copy_lone_disk()
