@@ -4,9 +4,9 @@
 
 **Cause.** The server blocks its signals first thing, but the system loads its libraries before that.
 
-**Not fixed,** since no program can handle a signal before it runs. The server has opened nothing by then, and the
-packaged service starts it again after a second, with the new settings.
+**Not fixed in the program,** which cannot handle a signal before it runs. The server has opened nothing by then.
 
-A small launcher that blocks the signal first would shorten the moment, but has the same one of its own.
+**The packaged service** starts it through `env --block-signal=HUP`, so the signal waits. That launcher has a far shorter moment of its own, but a reload
+must first start a shell in the same sandbox. If it did win that race, the service would start again after a second, with the new settings. The unit was not run under systemd.
 
-**Test.** `test_a_server_survives_a_sighup_while_it_is_being_loaded` is a strict expected failure. It holds the loader up with a pipe in place of a library.
+**Test.** `test_a_server_survives_a_sighup_while_it_is_being_loaded` passes with the service's command, and is a strict expected failure without it. It holds the loader up with a pipe in place of a library.

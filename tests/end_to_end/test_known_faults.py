@@ -1,13 +1,14 @@
 """Faults that are still open, as strict expected failures. Each has a file in journal/bugs."""
 
 import os
+import re
 import signal
 import subprocess
 import time
 
 import pytest
 
-from harness import KESTREL, wait_until
+from harness import KESTREL, ROOT, wait_until
 from server_rig import members, standbys
 
 
@@ -16,8 +17,16 @@ def known_fault(reason):
     return pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=reason)
 
 
-@known_fault("a program cannot block a signal while the system is still loading it")
-def test_a_server_survives_a_sighup_while_it_is_being_loaded(make_feed, tmp_path):
+def launcher_of_the_service():
+    unit = (ROOT / "packaging/systemd/kestrel-server.service").read_text()
+    return re.search(r"(?m)^ExecStart=(.*)/usr/bin/kestrel serve ", unit)[1].split()
+
+
+UNBLOCKED = known_fault("a program cannot block a signal while the system is still loading it")
+
+
+@pytest.mark.parametrize("started", ["as the service", pytest.param("by hand", marks=UNBLOCKED)])
+def test_a_server_survives_a_sighup_while_it_is_being_loaded(make_feed, tmp_path, started):
     config = make_feed(start=False).servers[0].config
     os.mkfifo(library := tmp_path / "library")
 
@@ -28,7 +37,8 @@ def test_a_server_survives_a_sighup_while_it_is_being_loaded(make_feed, tmp_path
         except OSError:
             return None
 
-    command = ["env", "--default-signal=HUP", f"LD_PRELOAD={library}", KESTREL, "serve", "--config", config]
+    command = ["env", "--default-signal=HUP", *(launcher_of_the_service() if started != "by hand" else [])]
+    command += ["env", f"LD_PRELOAD={library}", KESTREL, "serve", "--config", config]
     with subprocess.Popen(command) as server:
         try:
             pipe = wait_until(loader_waits)
