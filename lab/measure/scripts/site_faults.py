@@ -5,12 +5,14 @@ A story has three to eight faults, at most one old or empty disk, and sometimes 
 script then notes whether a majority goes on by itself, mends everything, and demands a healthy feed with no
 recovery or confirmation. Exits with 1 if that does not come, or if any server lacks a write. A moved
 server counts as an empty disk too, so beside a move the struck disk is empty, and a recovery is run if the
-feed asks for one. No write may be lost even then.
+feed asks for one. No write may be lost even then. With --reboots, servers may lose their memory as they are
+killed. If the feed then asks whether a disk is old, and none is, the script answers as the status advises.
 """
 
 import argparse
 import json
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -30,13 +32,17 @@ SCHEMA = {"key": "key", "fields": [{"name": "key", "type": "text"}, {"name": "vo
 # Up to just beyond the time in which a silent server is taken off the voters.
 PAUSES_S = (0, 0.05, 0.2, 0.5, 1, 2, 3.5, 5)
 MAJORITY_PATIENCE_S = 15
+# Of the servers that one fault kills.
+REBOOT_SHARES = (0, 0.5, 1)
 
 
 class Faults:
-    def __init__(self, feed: SiteFeed, dice: random.Random) -> None:
-        self.feed, self.sites, self.dice = feed, feed.sites, dice
+    def __init__(self, feed: SiteFeed, dice: random.Random, power: random.Random | None) -> None:
+        """`power` draws the reboots, so that a seed has the same faults with them and without."""
+        self.feed, self.sites, self.dice, self.power = feed, feed.sites, dice, power
+        self.reboots = 0
         self.paused: set[Server] = set()
-        self.disk_struck = self.beside_move = False
+        self.disk_struck = self.disk_is_old = self.beside_move = False
         self.kinds: list[Callable[[Server], None]] = [self.kill, self.restart, self.restart, self.stop]
         self.kinds += [self.pause, self.cut_off, self.cut_one_way, self.lose_site, self.restart_site]
         self.kinds += [self.restart_all, self.empty_disk, self.old_disk, self.old_disk]
@@ -57,6 +63,12 @@ class Faults:
         for server in servers:
             server.kill()
         self.paused -= set(servers)
+        if self.power:
+            share = self.power.choice(REBOOT_SHARES)
+            for server in (each for each in servers if self.power.random() < share):
+                print(time.strftime("%T"), "reboot", server.name, file=sys.stderr, flush=True)
+                server.lose_power()
+                self.reboots += 1
 
     def restart(self, *servers: Server) -> None:
         self.kill(*servers)
@@ -95,6 +107,7 @@ class Faults:
         self.empty_disk(server)
         if (server.bundle / "copy").exists():
             run("cp", "-a", "--sparse=always", server.bundle / "copy", server.data)
+            self.disk_is_old = True
         self.sites.start(server)
 
     def copy_disk(self, server: Server) -> None:
@@ -153,6 +166,7 @@ class Change:
 
     def __init__(self, feed: SiteFeed, dice: random.Random) -> None:
         self.feed, self.server = feed, dice.choice(feed.servers)
+        self.successor: Server | None = None
         self.removes = len(feed.servers) > 3 and dice.random() < 0.5
         self.removal = ["server", "remove", self.server.name, f"--config={feed.servers[0].config}"]
         self.placing, self.bundle = feed.placing("add" if self.removes else "move", self.server)
@@ -171,10 +185,11 @@ class Change:
         elif not (self.bundle / "server.toml").exists():
             kestrel(*self.placing, check=False)
         else:
-            if not (self.bundle / "move").exists():  # Otherwise it works until the new one has started.
+            self.successor = self.successor or Server(self.bundle)
+            if self.feed.has_moved(self.successor):
                 self.server.kill()
-            self.feed.succeed(self.server, self.bundle)
-            return True
+                self.feed.succeed(self.server, self.successor)
+                return True
         return False
 
 
@@ -198,8 +213,21 @@ def recover_if_asked(feed: SiteFeed) -> bool:
     return False
 
 
-def tell_story(feed: SiteFeed, dice: random.Random, counts: Counter[str]) -> None:
-    faults, first = Faults(feed, dice), len(feed.acknowledged)
+def confirm_if_asked(feed: SiteFeed) -> bool:
+    for server in feed.servers:
+        state = server.status().get("log", {}).get("member", "")
+        advice = re.search(r"If none is, stop .* run `kestrel replace (.*) --confirm-off`", state)
+        if advice and server.name not in (names := advice[1].split()):
+            print(time.strftime("%T"), state, file=sys.stderr, flush=True)
+            for empty in (each for each in feed.servers if each.name in names):
+                empty.stop()
+            kestrel("replace", *names, "--confirm-off", f"--config={server.config}")
+            return True
+    return False
+
+
+def tell_story(feed: SiteFeed, faults: Faults, counts: Counter[str]) -> None:
+    dice, first = faults.dice, len(feed.acknowledged)
     for server in feed.servers:
         if not (server.bundle / "copy").exists() or dice.random() < 0.2:
             faults.copy_disk(server)
@@ -219,6 +247,8 @@ def tell_story(feed: SiteFeed, dice: random.Random, counts: Counter[str]) -> Non
         time.sleep(0.3)
         if faults.beside_move and faults.disk_struck:
             counts["recoveries"] += recover_if_asked(feed)
+        if faults.reboots and not faults.disk_is_old:
+            counts["confirmations"] += confirm_if_asked(feed)
         if changes:
             changes[:] = [change for change in changes if not change.is_done()]
             return False
@@ -229,7 +259,7 @@ def tell_story(feed: SiteFeed, dice: random.Random, counts: Counter[str]) -> Non
     print(time.strftime("%T"), f"healthy after {time.monotonic() - began:.1f} s", file=sys.stderr, flush=True)
     if lost := sum(feed.lost_at(server, first) for server in feed.servers):
         raise Failure(f"the servers lack {lost} acknowledged writes")
-    counts["stories"] += 1
+    counts.update(stories=1, reboots=faults.reboots)
 
 
 def main() -> int:
@@ -237,11 +267,13 @@ def main() -> int:
     parser.add_argument("out", type=Path, help="a folder for the servers' logs")
     parser.add_argument("--faults", type=int, default=1000)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--reboots", action="store_true", help="half of the kills are reboots")
     parser.add_argument("--sites", default="2,2,1")
     parser.add_argument("--round-trips", default="8,20,25")
     arguments = parser.parse_args()
     arguments.out.mkdir(parents=True, exist_ok=True)
     dice = random.Random(arguments.seed)
+    power = random.Random(f"{arguments.seed} power") if arguments.reboots else None
     counts: Counter[str] = Counter()
     with memory_folder() as folder:
         (folder / "schema.json").write_text(json.dumps(SCHEMA))
@@ -249,7 +281,7 @@ def main() -> int:
         with site_feed(folder, arguments.sites, arguments.round_trips, 10, *options) as feed:
             try:
                 while counts["faults"] < arguments.faults:
-                    tell_story(feed, dice, counts)
+                    tell_story(feed, Faults(feed, dice, power), counts)
                 counts["lost"] = feed.lost_at(feed.servers[0])
             finally:
                 print(json.dumps({**counts, "acknowledged": len(feed.acknowledged)}))

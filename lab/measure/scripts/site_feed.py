@@ -26,6 +26,7 @@ class SiteFeed:
     def __init__(self, sites: Sites, feed: Feed, writes_per_s: float) -> None:
         self.sites, self.feed, self.servers = sites, feed, feed.servers
         self.acknowledged: list[tuple[float, int]] = []
+        self.newcomers: list[Server] = []
         self.ended = threading.Event()
         self._pause = 1 / writes_per_s
         self._ports = itertools.count(8000, 10)
@@ -91,11 +92,17 @@ class SiteFeed:
             f"--out={bundle}",
         ], bundle
 
-    def succeed(self, old: Server, bundle: Path) -> None:
-        new = Server(bundle)
-        if old.running() and (bundle / "move").exists():
+    def has_moved(self, new: Server) -> bool:
+        """Keeps it running while its bundle holds a move. Until that is made, the old machine is needed."""
+        if not (new.bundle / "move").exists():
+            return True
+        if not new.running():
             self.sites.start(new)
-        wait_until(lambda: not old.running(), "the old process to end")
+            self.newcomers.append(new)
+        return False
+
+    def succeed(self, old: Server, new: Server) -> None:
+        wait_until(lambda: self.has_moved(new) and not old.running(), "the old process to end")
         for disk in (old.data, old.bundle / "copy"):
             shutil.rmtree(disk, ignore_errors=True)
         self.servers.remove(old)
@@ -136,3 +143,5 @@ def site_feed(
         finally:
             feed.ended.set()
             feed.feed.kill()
+            for server in feed.newcomers:
+                server.kill()

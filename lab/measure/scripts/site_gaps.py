@@ -72,7 +72,7 @@ def restart(feed: SiteFeed, server: Server) -> None:
 def place(feed: SiteFeed, action: str, old: Server) -> None:
     command, bundle = feed.placing(action, old)
     kestrel(*command)
-    feed.succeed(old, bundle)
+    feed.succeed(old, Server(bundle))
 
 
 def move(feed: SiteFeed, server: Server) -> None:
