@@ -264,6 +264,7 @@ A file stays under the first heading if it left anything open, though later work
 - [One of two commands that named the same time got no answer](bugs/two-commands-at-one-time.md)
 - [SCAN could miss keys](bugs/023-scan-misses-keys.md)
 - [A result that was worked on could leave after one of a later version](bugs/overtaken-results.md)
+- [A version that has aired can be taken back](bugs/aired-version-taken-back.md)
 - [Old copies of disks lose writes without notice](bugs/old-copies-lose-writes-unnoticed.md)
 - [Two histories with one lineage number were not told apart](bugs/two-histories-with-one-number.md)
 - [A repeated restore spoils the way back](bugs/repeated-restore-spoils-the-way-back.md)

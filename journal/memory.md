@@ -92,5 +92,4 @@ The cluster's 200 tests were run once on Debian 13's etcd 3.5.16. One failed, si
 
 A snapshot of a virtual machine with its memory defeats it, as it defeated the process's own memory. So does a run of release 0.6.0, which keeps none, followed by a copy from just before that run.
 A copy that is proved may lack a version which was committed but not saved. A silent server that had applied it then says "two histories" when it returns, and its disk must be emptied.
-That version may have aired. Each generation has its own lineage, so a terminal that heard it drops its cache and mixes nothing, but it does see a rewind. That is a [known issue](../docs/known-issues.md#rewinds).
-Remembering the last version heard would only narrow it, since a server can crash after etcd has stored an entry and before that airs. A cure must air a version only once a majority remember it, which adds a round trip to every update.
+That version may have aired. Each generation has its own lineage, so a terminal that heard it drops its cache and mixes nothing, but it does see a rewind. That is [still open](bugs/aired-version-taken-back.md).

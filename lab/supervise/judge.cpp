@@ -13,12 +13,24 @@ std::optional<Stop> stop_named_by(const Machine& machine) {
   return says("is an old copy") ? std::optional(Stop::kUnprovenDisk) : std::nullopt;
 }
 
-bool has_copy_with_memory(const World& world, const cluster::MemberStatuses& statuses) {
+bool disk_holds(const Machine& machine, const Receipt& write) {
+  const MemberLog* log = machine.disk.best_log();
+  return log != nullptr && log->contents().holds(write);
+}
+
+/// The known rewind: only silent servers still have that write, and a copy passes for a current disk.
+bool is_hidden_by_proved_copy(const World& world, const cluster::MemberStatuses& statuses,
+                              const Receipt& write) {
+  bool has_proved_copy = false;
+  bool is_held = false;
   for (std::size_t server = 0; server < world.size(); ++server) {
-    if (statuses[server] && statuses[server]->memory && world.machines[server].harm == Machine::Harm::kOld)
-      return true;
+    const Machine& machine = world.machines[server];
+    if (statuses[server] && disk_holds(machine, write)) return false;
+    is_held = is_held || disk_holds(machine, write);
+    if (statuses[server] && statuses[server]->memory && machine.harm == Machine::Harm::kOld)
+      has_proved_copy = true;
   }
-  return false;
+  return has_proved_copy && is_held;
 }
 
 }  // namespace
@@ -64,14 +76,13 @@ void Judge::see_seed(const std::shared_ptr<const Seed>& seed, const cluster::Mem
     may_have_forked_ = true;
     shown_ = last_;
     opened_.erase(opened_.lower_bound(seed->generation), opened_.end());
-  } else if (!seed->contents.holds(shown_) && has_copy_with_memory(world_, statuses)) {
-    // That server had yet to apply the version, which therefore was not acknowledged.
-    may_have_forked_ = true;
-    shown_ = last_;
-  } else if (!seed->contents.holds(shown_)) {
-    fault = fmt::format("lacks version {}, which an open log had committed", shown_.version);
   } else if (opened_.lower_bound(seed->generation) != opened_.end()) {
     fault = "is no later than one that has opened";
+  } else if (!seed->contents.holds(shown_)) {
+    if (!is_hidden_by_proved_copy(world_, statuses, shown_))
+      fault = fmt::format("lacks version {}, which an open log had committed", shown_.version);
+    rewound_ = may_have_forked_ = true;
+    shown_ = last_;
   }
   if (!fault.empty()) violation_ = fmt::format("generation {} {}", seed->generation, fault);
 }
@@ -79,10 +90,7 @@ void Judge::see_seed(const std::shared_ptr<const Seed>& seed, const cluster::Mem
 /// No disk holds the write, and the one that would have is an old copy. It is a lone server's, or else it is
 /// beside an empty disk, and nothing shows that only those two voted.
 bool Judge::is_like_a_power_cut(const cluster::MemberStatuses& statuses) const {
-  const auto holds = [&](const Machine& machine) {
-    const MemberLog* log = machine.disk.best_log();
-    return log != nullptr && log->contents().holds(last_);
-  };
+  const auto holds = [&](const Machine& machine) { return disk_holds(machine, last_); };
   if (std::ranges::any_of(world_.machines, holds)) return false;
   if (world_.size() != config::kFewestServers) return world_.size() == 1;
   const cluster::MemberStatus& best = *statuses[*cluster::best_log(statuses)];

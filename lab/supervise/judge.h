@@ -33,6 +33,8 @@ class Judge {
   [[nodiscard]] const std::string& violation() const { return violation_; }
   /// Writes are gone, and the disks were as a power cut would have left them.
   [[nodiscard]] bool lost_unknowably() const { return lost_unknowably_; }
+  /// A version that may have aired, and was not acknowledged, is gone in the way that the known issues give.
+  [[nodiscard]] bool rewound() const { return rewound_; }
 
  private:
   struct Claim {
@@ -51,6 +53,7 @@ class Judge {
   std::map<cluster::Generation, std::shared_ptr<const Seed>> opened_;
   std::string violation_;
   bool lost_unknowably_ = false;
+  bool rewound_ = false;
   bool may_have_forked_ = false;  ///< A seed has gone on beside a copy and an empty disk.
 };
 

@@ -55,6 +55,7 @@ class Story {
     mend_all();
     demand_progress();
     if (judge_.lost_unknowably()) ++outcome_.tally["losses that look like a power cut"];
+    if (judge_.rewound()) ++outcome_.tally["known rewinds"];
     if (!judge_.violation().empty()) outcome_.violation = judge_.violation();
     return std::move(outcome_);
   }

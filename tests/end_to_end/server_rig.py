@@ -52,6 +52,14 @@ def members(server):
     return json.loads(kestrel("members", server.config, "--json", check=False).stdout)
 
 
+def etcd_leader(feed):
+    def find():
+        return next((each["name"] for each in members(feed.servers[0])["members"] if each["leads"]), None)
+
+    name = wait_until(find, "etcd's leader")
+    return next(server for server in feed.servers if server.name == name)
+
+
 def standbys(feed):
     broadcaster = feed.broadcaster()
     return [server for server in feed.servers if server is not broadcaster]

@@ -1,15 +1,17 @@
 """Disks of several servers that are put back from copies, and restores that are cut short."""
 
+import os
 import re
 import shutil
 import signal
+import socket
 
 import pytest
 import redis
 
 from harness import kestrel, wait_until
 from publisher_rig import TWO_PUBLISHERS, admits, publisher
-from server_rig import Publisher, answered, checkpoint_every_second, members, send_batch
+from server_rig import Publisher, answered, checkpoint_every_second, etcd_leader, etcd_of, members, send_batch
 from terminal_daemon import Daemon
 from test_known_faults import known_fault
 
@@ -138,6 +140,39 @@ def test_a_copy_beside_an_empty_disk_is_known_by_the_third_servers_log(make_feed
     copy(tmp_path / "copy", copied.data)
     shutil.rmtree(emptied.data)
     start_and_await(feed, "s1 and s2 have lost their logs or hold old copies")
+
+
+@known_fault("a version airs before a majority of the servers remember it")
+def test_a_version_that_has_aired_outlasts_a_copy_from_just_before_it(make_feed, tmp_path):
+    """The copied server stalls while its member stores the version, so its memory has less than its disk."""
+    feed = make_feed(servers=3)
+    broadcaster = etcd_leader(feed)  # So that no election holds the write up.
+    kestrel("handover", broadcaster.config, "--to", broadcaster.name)
+    copied, behind = (server for server in feed.servers if server is not broadcaster)
+    answered(lambda: broadcaster.redis().hset("K0900", "bid", "2.00") == 0)
+    with Daemon(feed, tmp_path / "state") as daemon:
+        wait_until(lambda: bids(daemon)[0] == ["1.00", "2.00"], "the saved write")
+        member = etcd_of(copied)
+        copied.signal(signal.SIGSTOP)
+        copy(copied.data, tmp_path / "copy")
+        os.kill(member, signal.SIGCONT)
+        behind.kill()
+        with socket.create_connection((broadcaster.host, broadcaster.port)) as publisher:
+            publisher.sendall(b"HSET K0001 bid 3.00\r\n")
+            wait_until(lambda: bids(daemon)[0] == ["3.00", "2.00"], "the write on the air")
+            _, first_lineage = bids(daemon)
+            broadcaster.kill()
+            assert publisher.recv(100) == b"", "one server of three cannot save a write"
+        copied.kill()
+        copy(tmp_path / "copy", copied.data)
+        for server in (copied, behind):
+            server.start()
+        wait_until(lambda: copied.status().get("on_air"), "the majority to go on")
+        wait_until(lambda: bids(daemon)[1] != first_lineage, "the new lineage")
+        unsaved, saved = bids(daemon)[0]
+        assert saved == "2.00"
+        if unsaved != "3.00":
+            pytest.fail(f"the terminal went back from 3.00 to {unsaved}")
 
 
 def test_a_server_that_heard_more_than_the_disks_hold_stops_the_start(make_feed, tmp_path):

@@ -14,11 +14,10 @@ import redis
 
 from air_decoder import Seat, packets_of
 from harness import kestrel, wait_until
-from server_rig import answered, etcd_of, standbys
+from server_rig import answered, etcd_leader, etcd_of, standbys
 from terminal_daemon import Daemon
 from test_evidence import refuses
 from test_full_disks import move_data, small_disk  # noqa: F401
-from test_real_disks_and_links import etcd_leader
 from test_seats import install, seats
 from test_server_machine_faults import with_wall_clock
 from test_sites import make_sites  # noqa: F401

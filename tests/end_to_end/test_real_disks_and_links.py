@@ -13,7 +13,7 @@ import time
 import pytest
 
 from harness import kestrel, wait_until
-from server_rig import Publisher, Uplink, etcd_of, members, standbys, wait_for_successor
+from server_rig import Publisher, Uplink, etcd_leader, etcd_of, standbys, wait_for_successor
 
 
 @pytest.fixture
@@ -44,14 +44,6 @@ def no_takeover(feed):
     before = takeovers()
     yield
     assert takeovers() == before
-
-
-def etcd_leader(feed):
-    def find():
-        return next((each["name"] for each in members(feed.servers[0])["members"] if each["leads"]), None)
-
-    name = wait_until(find, "etcd's leader")
-    return next(server for server in feed.servers if server.name == name)
 
 
 class Downlink(threading.Thread):

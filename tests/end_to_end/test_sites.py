@@ -11,8 +11,8 @@ import redis
 
 from harness import kestrel, wait_until
 from rig.sites import joined_sites
-from server_rig import Publisher, edit_settings, etcd_of, members
-from test_real_disks_and_links import etcd_leader, slow_disk
+from server_rig import Publisher, edit_settings, etcd_leader, etcd_of, members
+from test_real_disks_and_links import slow_disk
 
 
 def seats(asked):
