@@ -131,6 +131,25 @@ def test_a_lossy_site_ends_on_the_later_release_and_goes_back_from_a_broken_one(
             assert '"2.25"' in asked.stdout
 
 
+def test_nothing_is_installed_where_another_user_could_replace_it(make_feed, tmp_path):
+    feed = make_feed(start=False)
+    releases = tmp_path / "above/releases"
+    releases.mkdir(parents=True)
+    (tmp_path / "link").symlink_to(releases)
+
+    def complaint(folder):
+        options = "--config", feed.terminal_config, "--state", tmp_path / "state", "--releases", folder
+        return kestrel("upgrade", "install", *options, check=False).stderr
+
+    for opened, mode in (releases, 0o1777), (releases.parent, 0o775):
+        opened.chmod(mode)
+        for name in releases, f"{releases}/", tmp_path / "link":
+            assert "can be changed by another user" in complaint(name)
+        opened.chmod(0o755)
+    releases.parent.chmod(0o1777)
+    assert "another user" not in complaint(releases)
+
+
 def test_a_daemon_spans_the_day_on_which_the_air_changes(make_feed, tmp_path):
     """Only a line can change the format here. So the later release has a second one, which undoes that."""
     feed = make_feed(rate=8_000_000)

@@ -20,12 +20,21 @@ constexpr Duration kBetweenLooksAtAir = std::chrono::seconds(1);
 constexpr Duration kFirstChangeoverPause = std::chrono::seconds(15);
 constexpr Duration kLongestChangeoverPause = std::chrono::minutes(15);
 
-/// Whoever can write there decides what the daemon's user runs.
+/// Whoever can write there decides what the daemon's user runs, and so does whoever can replace a folder
+/// above it. In a sticky folder, nobody can replace what is another's.
 void require_own(const std::filesystem::path& path) {
-  struct stat status {};
-  if (stat(path.c_str(), &status) != 0) return;
-  if ((status.st_uid != 0 && status.st_uid != geteuid()) || (status.st_mode & (S_IWGRP | S_IWOTH)) != 0)
-    throw InputError(path.string() + " can be changed by another user, so nothing is installed");
+  for (std::filesystem::path place : {absolute(path), weakly_canonical(absolute(path))}) {
+    for (; place.has_relative_path(); place = place.parent_path()) {
+      struct stat status {};
+      if (stat(place.c_str(), &status) != 0) continue;
+      std::error_code missing;
+      const bool is_above = !equivalent(place, path, missing);
+      const bool is_open =
+          (status.st_mode & (S_IWGRP | S_IWOTH)) != 0 && !(is_above && (status.st_mode & S_ISVTX) != 0);
+      if (is_open || (status.st_uid != 0 && status.st_uid != geteuid()))
+        throw InputError(place.string() + " can be changed by another user, so nothing is installed");
+    }
+  }
 }
 
 int report_outcome(const upgrades::Outcome& outcome) {
