@@ -22,6 +22,9 @@ another only once that one's connection has looked open since. A dead server's b
 No threshold decides whether a known close is honoured. Those that remain bound a wait, or cover what no rule can: a close that trails its write gets 50 ms and ten round trips,
 and a server that was out of touch for 1 s refuses what waited, even on open connections.
 
+The broadcaster remembers the last 500,000 writes, and about 32,000 from before it took over. A `DEL` or an `HDEL` counts for every field, the session
+counts as a field, and fields that are 64 apart in the schema count as one, since a note has one mask of 64 bits.
+
 ## Options
 
 None of the others was built, so they have no figures.
