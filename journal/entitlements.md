@@ -120,3 +120,8 @@ The large group gets only what every other use leaves, so it bears all of that.
 - A new seat can read a recording of its channels back to the week's start.
 - Sizes, times, and each seat's number and package are in the clear. The schema and the heading of each version are on every channel.
 - Whoever has a server's disk or a backup has the master.
+
+## How long keys take
+
+Keys take at most 50 kB/s of a carrier, and a twentieth of a slower one. At that rate a cut-off takes effect after 20 to 27 s on air, and a terminal that has slept for up to six days
+starts within 3 s, if it had earlier listened for a whole turn of the seats. Starts take longer in proportion once about 1,500 seats have lost a channel since the last renewal, and cut-offs beyond about 3,000.

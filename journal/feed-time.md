@@ -70,6 +70,22 @@ overrule the only right clock, so [it now has a say](bugs/017-wrong-server-clock
 
 The least trial, 7 s, is under P1's 10 s, so that a batch acknowledged just before a correction is still read in time.
 
+## The cases
+
+Clocks agree if they are within 250 ms.
+
+| The wall clocks | The feed clock | Publishing |
+|---|---|---|
+| Agree with it | Slews to their median, at up to 100 ppm | Goes on |
+| A minority leaves it | Stays, and ignores those clocks until they agree again, also across restarts | Goes on |
+| A minority has gone back past the last version during a stop of all | Ignores those clocks likewise | Goes on |
+| Disagree otherwise at a start of all servers, or when one joins for the first time since a restore and reads 2025 or later | Starts from the earliest that it does not ignore, after waiting up to 3 s for the last server, unless that has already been silent as long | Refused until the wrong clock is set or its server stopped |
+| A majority goes ahead, and one stays | Stays | Refused |
+| All go ahead | Steps forward after a trial | Refused until then |
+| A majority goes back | Steps back after 2 s | Refused until the end of a trial |
+
+A trial lasts as long as the feed clock had run since it was last set, but from 7 s to 2 minutes.
+
 ## Wrong guesses
 
 - A trial is as long as the present time has lasted. The first version counted the trial itself into that, so it never ended before

@@ -207,3 +207,8 @@ The check of P5 once excused any block that a terminal said it had not had, prov
 
 Of 16 such seeds among the first 1,000, 15 made old values at 2 to 37 times their share of the air, so these did not air whole. A snapshot
 then aborts as soon as it needs a record that its terminal does not hold. Each of those seeds had a cache of under 300 KB.
+
+## Fresh seeds still find faults
+
+About one in 150 failed on 0.5.0, and ten of 6,000 midway to 0.6.0. Four kinds were then known: a cache past its limit, pins that abort in caches under 200 KB, an overstated cycle,
+and a repair across streams that the checker does not see. Seeds shift whenever the air changes, so only a scripted test keeps a fault in view.
