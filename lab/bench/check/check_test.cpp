@@ -228,6 +228,15 @@ TEST_F(CheckTest, PassesARightRunAndSortsItsWaits) {
   EXPECT_EQ(result["cycle_s"], 10.0);
 }
 
+TEST_F(CheckTest, TakesAwaitedAgesOnlyFromTerminalsThatWaitForEachVersion) {
+  terminal.insert(terminal.end(), {recording::Readable{at(69.01), 69}, recording::Readable{at(70.05), 70}});
+  EXPECT_NEAR(check()["awaited_age_ms"]["p50"].get<double>(), 150, 1);
+  terminal.emplace_back(recording::Glancing{});
+  const Result result = check();
+  EXPECT_EQ(result["awaited_age_ms"]["count"], 0);
+  EXPECT_NEAR(result["age_ms"]["p50"].get<double>(), 150, 1);
+}
+
 TEST_F(CheckTest, GivesRecoveryByTheLengthOfTheGapAndByWhatIsRead) {
   fade(90, 1, recording::ProbeKind::kPrices, 0.5);
   fade(100, 3, recording::ProbeKind::kPrices, 2);

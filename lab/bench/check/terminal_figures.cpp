@@ -9,7 +9,9 @@ void TerminalFigures::add(const TerminalRecord& terminal) {
   Duration lived{};
   std::uint64_t resident_bytes = 0;
   for (const Life& life : terminal.lives) {
-    add_ages(life, evidence_.link.delay_of(terminal.heard));
+    const Duration delay = evidence_.link.delay_of(terminal.heard);
+    add_ages(life, delay, ages_);
+    if (life.awaits_versions) add_ages(life, delay, awaited_ages_);
     for (const recording::FaultMade& fault : evidence_.faults) add_failover(life, fault);
     gaps_ += life.gaps.size();
     gaps_abandoned_ += std::ranges::count_if(
@@ -34,16 +36,16 @@ void TerminalFigures::add(const TerminalRecord& terminal) {
 }
 
 // Every update that was sent once the terminal was first readable, and that became readable in its life.
-void TerminalFigures::add_ages(const Life& life, Duration delay) {
+void TerminalFigures::add_ages(const Life& life, Duration delay, Histogram& ages) const {
   if (life.steps.empty()) return;
   auto step = life.steps.begin();
   for (const auto& receipt : evidence_.publishing.receipts()) {
     if (receipt.sent < life.steps.front().readable.at) continue;
     while (step != life.steps.end() && step->readable.version < receipt.version) ++step;
     if (step != life.steps.end()) {
-      ages_.add(step->readable.at - receipt.sent - delay, receipt.records);
+      ages.add(step->readable.at - receipt.sent - delay, receipt.records);
     } else if (life.on.to - receipt.acknowledged > 10s + delay) {
-      ages_.add_endless(receipt.records);
+      ages.add_endless(receipt.records);
     }
   }
 }
@@ -70,6 +72,7 @@ void TerminalFigures::add_failover(const Life& life, const recording::FaultMade&
 
 void TerminalFigures::describe(Result& result) const {
   result["age_ms"] = ages_.summary(1ms);
+  result["awaited_age_ms"] = awaited_ages_.summary(1ms);
   result["terminal_rss_mb"] = cost_.resident_mb();
   result["terminal_cpu_share"] = cost_.mean(cost_.shares);
   result["lab"]["terminal_cpu_share"] = cost_.mean(cost_.lab_shares);

@@ -26,11 +26,12 @@ class TerminalFigures {
     [[nodiscard]] double resident_mb() const { return static_cast<double>(peak_resident_bytes) / 1e6; }
   };
 
-  void add_ages(const Life& life, Duration delay);
+  void add_ages(const Life& life, Duration delay, Histogram& ages) const;
   void add_failover(const Life& life, const recording::FaultMade& fault);
 
   const Evidence& evidence_;
   Histogram ages_;
+  Histogram awaited_ages_;  ///< The rest also count time in which nobody asked.
   Histogram failovers_;
   Histogram full_restarts_;
   std::map<const recording::FaultMade*, std::pair<Histogram, std::uint64_t>>

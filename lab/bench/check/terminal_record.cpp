@@ -33,6 +33,7 @@ struct LogReader {
     record->deafness.note(started.at, false);
     record->lives.push_back({.on = {started.at, end}});
   }
+  void operator()(recording::Glancing /*event*/) const { life().awaits_versions = false; }
   void operator()(const recording::Answered& answer) const {
     life().answers.push_back(answer);
     if (answer.ask.purpose != recording::Purpose::kAfterGap || answer.step == recording::Step::kFirst) return;

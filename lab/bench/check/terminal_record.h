@@ -38,6 +38,7 @@ struct Life {
     bool lacks_prices = false;  ///< And for the first.
   };
   Spell on;
+  bool awaits_versions = true;
   std::vector<Step> steps;
   std::vector<Gap> gaps;
   std::vector<Spell> silences;

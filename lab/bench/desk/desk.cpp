@@ -66,6 +66,7 @@ Desk::~Desk() {
 
 TerminalOptions Desk::options() {
   log_.write(recording::Started{power_on_});
+  if (settings_.crowded) log_.write(recording::Glancing{});
   const workload::LinkProfile link = workload::read_link_profile(settings_.workload);
   return {.state_folder = settings_.run.terminal(settings_.terminal, "state"),
           .cache_bytes = link.groups[link.group_of(settings_.terminal)].cache_bytes,

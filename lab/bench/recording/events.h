@@ -89,6 +89,8 @@ struct Ask {
 struct Started {
   Time at;
 };
+/// Follows Started in a crowd: this process does not wait for each version, so its receiver wakes seldom.
+struct Glancing {};
 enum class Step : std::uint8_t { kWhole, kFirst, kSecond };
 struct Answered {
   Ask ask;
@@ -334,6 +336,6 @@ using Event =
                  ReportAired, PageAired, BeaconAired, AirTotals, ServersBack, RowsAired, StillInGap,
                  ProbeBegan, PricesResumed, RepairAired, RepairAnnounced, ReportRepaired, DeafnessChanged,
                  ValuesAired, SumAired, PageOpenedOrClosed, PublisherStopped, TableAired, SymbolAired,
-                 ManifestAired, ManifestSumAired>;
+                 ManifestAired, ManifestSumAired, Glancing>;
 
 }  // namespace kestrel::lab::recording

@@ -61,7 +61,9 @@ def summarise(result: dict[str, Any]) -> None:
         f"{result['refused_share']:.1%} refused",
     )
     recoveries = {name: times for name, times in result["recovery_s"].items() if "_gap_" not in name}
-    figures = {name: result[name] for name in ("ack_ms", "age_ms", "failover_s")}
+    figures = {
+        name: result[name] for name in ("ack_ms", "age_ms", "awaited_age_ms", "failover_s") if name in result
+    }
     figures |= result["wait_s"] | recoveries
     print(
         "p50/p99:",
