@@ -57,9 +57,15 @@ The loader decided when it compared, so a value whose first tick came during the
 
 A price or a status that an occasional publisher first writes meanwhile stays too, as if it had come just after the load. The sequencer counts the earlier batches of the same version. Past the bound it cannot know either, so it refuses the batch as outdated, and the loader then asks.
 
+## Heirs
+
+A model tester handed a stream's keys to an heir, and loaded the morning's file before the heir had written. Every price went back, since the old publisher no longer had the keys and the heir had no fields.
+So an heir now counts the fields of all its forebears as its own. That is worked out from the table of publishers, and is not stored.
+Protecting a value while any stream has the right to it was rejected: most streams have all rights, so a file could never take over from a stream that has been removed.
+
 ## What remains
 
 - A column that declares more keys live than its streams write keeps their old prices. The plan counts the values that stay.
 - In a feed without publishers, one `HSET` by hand counts as a stream for that key.
 - Before an upgraded stream's first write, only prices and the fields that its rights name are protected.
-- A rebuild starts the record afresh.
+- A rebuild from a file starts the record afresh.

@@ -35,6 +35,19 @@ def test_a_file_leaves_a_streams_prices_while_its_terms_say_that_it_is_one(make_
     assert prices()[0] == "10.00"
 
 
+def test_a_file_leaves_the_prices_that_an_heir_has_yet_to_write(make_feed, tmp_path):
+    feed = make_feed("--publisher", "reference", records=MORNING)
+    for name in "quotes", "shares", "later":
+        publisher(feed, "add", name)
+    client(feed, feed.servers[0], "quotes").hset("EQ:A", "last", "11.00")
+    (tmp_path / "noon.csv").write_text(NOON)
+    for old, heir in ("quotes", "shares"), ("shares", "later"):
+        publisher(feed, "set", old, "--key-prefixes", "FX:", "--heirs", heir)
+        kestrel("load", tmp_path / "noon.csv", "--config", feed.servers[0].config, "--publisher", "reference")
+        reader = client(feed, feed.servers[0], heir)
+        assert [reader.hget(key, "last") for key in ("EQ:A", "EQ:C", "FX:B")] == ["11.00", "30.00", "21.00"]
+
+
 def test_no_first_tick_is_undone_by_a_load_in_several_batches(make_feed, tmp_path):
     def day(price):
         return "symbol,last,name\n" + "".join(

@@ -55,14 +55,18 @@ void Streams::add(const WrittenFields& more) {
 }
 
 std::vector<Stream> Streams::beside(PublisherId loader) const {
+  const auto written_by = [this](PublisherId publisher) {
+    const auto found = written.find(publisher);
+    return found == written.end() ? FieldSet() : found->second;
+  };
   std::vector<Stream> streams;
   for (const auto& [publisher, its_terms] : terms) {
     if (publisher == loader && its_terms.is_occasional) continue;
-    if (const auto found = written.find(publisher); found != written.end()) {
-      streams.push_back({its_terms, found->second});
-    } else if (predate_record && its_terms.has_streamed) {
-      streams.push_back({its_terms});
-    }
+    const bool has_record = written.contains(publisher);
+    if (!has_record && predate_record && its_terms.has_streamed) streams.push_back({its_terms});
+    Stream stream{its_terms, written_by(publisher)};
+    for (const PublisherId forebear : its_terms.forebears) stream.written |= written_by(forebear);
+    if (has_record || stream.written.any()) streams.push_back(std::move(stream));
   }
   return streams;
 }

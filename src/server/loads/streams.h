@@ -45,6 +45,8 @@ struct StreamTerms {
   std::vector<std::string> fields;    ///< Empty for every field.
   bool is_occasional = false;
   bool has_streamed = false;  ///< It has, or may have, done more than load.
+  /// Those whose heir it is, at any remove. What they have written counts as its own.
+  std::vector<PublisherId> forebears;
 };
 
 /// A publisher that writes outside loads, as a loader is told of it.

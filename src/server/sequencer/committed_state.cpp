@@ -1,5 +1,7 @@
 #include "server/sequencer/committed_state.h"
 
+#include <set>
+
 #include "base/record/assert.h"
 #include "format/report_codec/flat_report.h"
 #include "server/store/sharing.h"
@@ -22,6 +24,18 @@ void identify_owners(loads::Sources& sources, const ServerState& state) {
   sources.identify_owners([&](std::string_view name) { return state.controls.publishers.find(name); });
 }
 
+std::set<PublisherId> all_heirs_of(PublisherId forebear, const publishers::PublisherTable& table) {
+  std::set<PublisherId> heirs;
+  for (std::vector<PublisherId> waiting{forebear}; !waiting.empty();) {
+    const auto row = table.rows.find(waiting.back());
+    waiting.pop_back();
+    if (row == table.rows.end()) continue;
+    std::ranges::copy_if(row->second.heirs, std::back_inserter(waiting),
+                         [&](PublisherId heir) { return heirs.insert(heir).second; });
+  }
+  return heirs;
+}
+
 void take_terms(loads::Streams& streams, const publishers::PublisherTable& table,
                 const publishers::Silence& silence) {
   streams.terms.clear();
@@ -31,6 +45,14 @@ void take_terms(loads::Streams& streams, const publishers::PublisherTable& table
     if (!row.removed())
       streams.terms[id] = {row.name, row.rights.key_prefixes, row.rights.fields, row.occasional,
                            silence.conduct_of(id).streams};
+  }
+  for (const auto& [id, row] : table.rows) {
+    for (const PublisherId heir : all_heirs_of(id, table)) {
+      if (const auto terms = streams.terms.find(heir); terms != streams.terms.end()) {
+        terms->second.forebears.push_back(id);
+        terms->second.has_streamed |= silence.conduct_of(id).streams;
+      }
+    }
   }
 }
 
