@@ -82,3 +82,9 @@ No check of an acknowledged write was loosened. The expected failures of mended 
 | `test_a_later_file_gets_the_choices_of_its_name_and_inherits_no_name` | The debt no longer changes in the later file. | Narrowed on purpose. A unit test demands the question for a changed debt. |
 | `BulkPlan.SizesTheFlatDisksSumsForTheDeclaredLink` | Bursts of 200 ms get a sum for 3 rows, not 4. | It follows the changed plan, and is as exact. |
 | The demo's test | It waits for ten programs, where it demanded them at one moment. | Slightly looser there, since the demo now kills a server. It checks much more besides. |
+
+## Before the release
+
+| Check | What changed | Why |
+|---|---|---|
+| `Confirming.ANumberThatEitherMarkExplainsIsAskedAbout` | Its portfolio has a name. It also demands that another's standard file is asked for its mark, and that a broker's headers still share theirs. | It demanded that one file's mark settle any other with the standard headers, which gave [a wrong total](choices-by-portfolio.md#choices-that-decided-nothing). |

@@ -76,6 +76,19 @@ which is more than had been shown. These options were reasoned, and only the las
 `minus below` over cash alone had the same cause. A layout now lists each title whose choice no row has shown, and asks at the first that does.
 That also covers a skipped title over rows that were all negative. Of the 688 ordinary files, 683 are still right at first try, and no trial's next day needs a step.
 
+## Choices that decided nothing
+
+Before the release, a model tester found three more ways in which one confirmation gave another portfolio a wrong, complete total.
+
+| The confirmed file | The cure |
+|---|---|
+| A word was counted, or a title skipped, on rows that another choice had skipped or negated. | A row shows a choice only if it was in fact counted as a long. |
+| A skipped title stood just above another, so its section was empty, and the next section's rows were taken to show it. | It is untried until it has rows of its own, and the shared layout now keeps that list. |
+| A role, such as `subtract`, was given to a standard header. | Another portfolio's file is unconfirmed if the standard format gives it other quantities. |
+
+The first try asked too much, and two older tests failed. So a subtitle below `minus below` still counts as shown. And a line above the header that stands just above another is asked about only if holdings come between the two, since a later file may simply lack the second.
+A file in the standard format is asked for its own portfolio's decimal mark. With no name it is thus asked at every file whose figures all fit either mark. We preferred that to a total that is a thousand times too large.
+
 ## A key that is another record's ticker
 
 A symbol that was a key was never sought among the identifiers. To read the header would be a guess, so a column can now declare `key` or `identifier FIELD`.

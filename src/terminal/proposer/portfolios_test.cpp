@@ -191,6 +191,71 @@ TEST(Portfolios, ATitleIsAskedAboutAtTheFirstShareThatShowsItsChoice) {
   }
 }
 
+TEST(Portfolios, AChoiceThatAnotherHadOverruledIsNotShared) {
+  const std::string sides = "Instr,Pos,Dir / AAA,10,Long / ";
+  const std::string states = "Instr,Pos,Dir,St / AAA,10,Long,open / ";
+  const std::string shut = "Instr,Pos,St / AAA,10,open / Watched / ";
+  for (const auto& [first, answers, later] :
+       {std::tuple(states + "BBB,5,Short,shut",
+                   Answers{{"Dir:Short", "count"}, {"St:open", "count"}, {"St:shut", "skip"}},
+                   states + "BBB,4,Short,open"),
+        {sides + "Shut / BBB,5,Short",
+         {{"Dir:Short", "count"}, {"line 3", "skip below"}},
+         sides + "BBB,4,Short"},
+        {sides + "Sold / BBB,5,Short",
+         {{"Dir:Short", "count"}, {"line 3", "minus below"}},
+         sides + "BBB,4,Short"},
+        {shut + "BBB,5,idea",
+         {{"St:open", "count"}, {"St:idea", "skip"}, {"line 3", "skip"}},
+         shut + "BBB,4,open"}}) {
+    Desk desk = named_desk();
+    desk.confirm(first, answers);
+    ASSERT_FALSE(desk.last.partial()) << first;
+    desk.file.portfolio = "another";
+    EXPECT_THAT(desk.confirm(later), HasSubstr("is still open")) << later;
+  }
+}
+
+TEST(Portfolios, TheTitleOfAnEmptySectionIsAskedAboutAtItsFirstShare) {
+  for (const char* later_name : {"book", "another"}) {
+    for (const std::string subtitle : {"", "Shares / "}) {
+      Desk desk = named_desk();
+      const std::string start = "Instr,Pos / Sold / " + subtitle;
+      const std::string end = "Bought / " + subtitle + "AAA,10";
+      Answers skips = {{"line 2", "skip"}, {"line 3", "skip"}};
+      if (!subtitle.empty()) skips["line 4"] = "skip";
+      ASSERT_EQ(desk.confirm(start + end, skips), "100 USD");
+      desk.file.portfolio = later_name;
+      EXPECT_EQ(desk.value(start + end + "0"), "1000 USD");
+      EXPECT_THAT(desk.confirm(start + "BBB,4 / " + end), HasSubstr("is still open")) << subtitle;
+      desk.confirm(start + "BBB,4 / " + end, {{subtitle.empty() ? "line 2" : "line 3", "skip"}});
+      ASSERT_FALSE(desk.last.partial()) << subtitle;
+      desk.file.portfolio = "a third";
+      EXPECT_EQ(desk.value(start + "BBB,5 / " + end), "200 USD");
+    }
+  }
+}
+
+TEST(Portfolios, OneGivesTheStandardHeadersNoOtherMeaningForTheRest) {
+  Desk desk = named_desk();
+  ASSERT_EQ(desk.confirm("Symbol,Quantity / AAA,10", {{"Quantity", "subtract"}}), "-100 USD");
+  EXPECT_EQ(desk.value("Symbol,Quantity / AAA,20"), "-200 USD");
+  desk.file.portfolio = "another";
+  EXPECT_THAT(desk.value("Symbol,Quantity / BBB,5"), HasSubstr("unconfirmed"));
+  EXPECT_EQ(desk.confirm("Symbol,Quantity / BBB,5", {{"Quantity", "quantity"}}), "100 USD");
+}
+
+TEST(Portfolios, EachChoosesItsOwnDecimalMarkInTheStandardFormat) {
+  Desk desk = named_desk();
+  ASSERT_EQ(desk.confirm("Symbol,Quantity / AAA,1.500", {{"decimal mark", ","}}), "15000 USD");
+  desk.file.portfolio = "another";
+  EXPECT_EQ(desk.value("Symbol,Quantity / BBB,5"), "100 USD");
+  EXPECT_EQ(desk.confirm("Symbol,Quantity / BBB,2.500"), "'decimal mark' is still open");
+  EXPECT_EQ(desk.confirm("Symbol,Quantity / BBB,2.500", {{"decimal mark", "."}}), "50 USD");
+  desk.file.portfolio = "book";
+  EXPECT_EQ(desk.value("Symbol,Quantity / AAA,2.500"), "25000 USD");
+}
+
 TEST(Portfolios, CashOfOneSettlesNoneOfAnother) {
   Desk desk;
   const std::string dollars = "Instr,Pos / AAPL,100 / CASH,5000";

@@ -190,7 +190,7 @@ TEST(Confirming, TwoLayoutsThatDisagreeLeaveItUnconfirmedUntilOneOverrules) {
 }
 
 TEST(Confirming, ANumberThatEitherMarkExplainsIsAskedAbout) {
-  Desk desk;
+  Desk desk = named_desk();
   EXPECT_EQ(desk.confirm("AAA,\"1,234\""), "'decimal mark' is still open");
   EXPECT_EQ(desk.confirm("Symbol;Qty / AAA;1.234", {{"decimal mark", ","}}), "12340 USD");
   EXPECT_EQ(desk.value("Symbol;Qty / AAA;2.000"), "20000 USD");
@@ -198,6 +198,11 @@ TEST(Confirming, ANumberThatEitherMarkExplainsIsAskedAbout) {
   EXPECT_EQ(desk.value("Symbol,Qty,Avg Cost / AAA,2.000,9.50"), "20 USD");
   EXPECT_EQ(desk.value("Symbol,Qty,Price,Value / AAPL,1.125,200,225"), "225 USD");
   EXPECT_THAT(desk.value("Symbol,Qty / AAA,\"2,000\""), StartsWith("unconfirmed"));
+  // A mark is shared with the files of a broker's headers, but the standard ones are everybody's.
+  ASSERT_EQ(desk.confirm("Instr;Pos / AAA;1.234", {{"decimal mark", ","}}), "12340 USD");
+  desk.file.portfolio = "";
+  EXPECT_EQ(desk.value("Instr;Pos / AAA;2.000"), "20000 USD");
+  EXPECT_EQ(desk.confirm("Symbol;Qty / AAA;2.000"), "'decimal mark' is still open");
 }
 
 TEST(Aliases, NearMatchesAreOfferedAndAChosenOneIsKept) {

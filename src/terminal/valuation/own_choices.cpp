@@ -105,12 +105,17 @@ bool is_security(const Layout& layout, const RowReading& use) {
   return use.identity && !is_line_of_cash(layout, use);
 }
 
-/// Whether a minus or a skip on its word or its title would have changed this row, and none was chosen for
-/// it.
-bool shows_count(const Layout& layout, const RowReading& use) {
+/// Whether it would be a long, but for the choices on its words and its title.
+bool is_plain_long(const Layout& layout, const RowReading& use) {
   const Rule* rule = rule_of(layout, use);
   return use.identity && use.quantity.value().positive() &&
          (rule == nullptr || rule->effect == Effect::kCount || rule->effect == Effect::kTimes);
+}
+
+/// Whether a minus on its word or its title would have changed this row. It would not if another has already
+/// skipped or negated it.
+bool shows_count(const Layout& layout, const RowReading& use) {
+  return is_plain_long(layout, use) && use.effect == Effect::kCount && use.factor > 0;
 }
 
 /// A choice that makes cash or a total of its rows is about those rows, and so is one on a word that no
@@ -158,12 +163,22 @@ struct Section {
   bool has_title = false;
   bool has_rows = false;
   bool has_security = false;
+  bool has_long = false;
   bool shows_count = false;
+  bool has_own_rows = false;  ///< No other title stands before the first.
+  std::string_view next_title;
 
   /// Whether they show what this choice on the title does to a share.
   [[nodiscard]] bool shows(const Rule& rule) const {
-    return !has_rows || (rule.effect == Effect::kMinusBelow ? has_security : shows_count);
+    if (!has_rows) return true;
+    if (rule.effect == Effect::kMinusBelow) return has_security;
+    return rule.effect == Effect::kSkipBelow ? has_long : shows_count;
   }
+  /// A title that does nothing, and stands just before another, may be that of an empty section.
+  [[nodiscard]] bool may_be_empty(const Rule& rule) const {
+    return has_rows && !has_own_rows && rule.effect_below().value_or(Effect::kCount) == Effect::kCount;
+  }
+  [[nodiscard]] bool tries(const Rule& rule) const { return has_rows && shows(rule) && !may_be_empty(rule); }
 };
 
 /// Calls `visit` with the index of each title that has a choice, that choice and its section.
@@ -171,16 +186,31 @@ void for_each_title(const Layout& layout, const Reading& reading, const auto& vi
   Section below;
   for (std::size_t index = reading.rows.size(); index-- > 0;) {
     const RowReading& use = reading.rows[index];
-    if (use.identity && below.has_title) below = {};
-    below = {below.has_title || use.is_title, below.has_rows || use.identity,
-             below.has_security || is_security(layout, use), below.shows_count || shows_count(layout, use)};
-    if (const Rule* rule = use.is_title ? rule_of(layout, use) : nullptr) visit(index, *rule, below);
+    if (use.identity) {
+      if (below.has_title) below = {.next_title = below.next_title};
+      below.has_rows = below.has_own_rows = true;
+      below.has_security = below.has_security || is_security(layout, use);
+      below.has_long = below.has_long || is_plain_long(layout, use);
+      // The subtitle of a section of shorts has been shown to leave their sign alone.
+      below.shows_count =
+          below.shows_count || shows_count(layout, use) ||
+          (use.section_rule == Effect::kMinusBelow && use.holding && is_plain_long(layout, use));
+    } else if (use.is_title) {
+      if (const Rule* rule = rule_of(layout, use)) visit(index, *rule, below);
+      below.has_title = true;
+      below.has_own_rows = false;
+      below.next_title = use.own_key().wording;
+    }
   }
 }
 
-/// How a layout lists it among the untried.
-std::string trial_of(const RowReading& title, const Rule& rule) {
-  return folded(title.own_key().wording + ": " + rule.text());
+std::string trial_prefix(const std::string& wording) { return folded(wording + ":"); }
+
+/// How a layout lists it among the untried: by itself, and as it stands before the next title, since one
+/// subtitle may serve several sections.
+std::array<std::string, 2> trials_of(const RowReading& title, const Rule& rule, const Section& below) {
+  const std::string trial = folded(title.own_key().wording + ": " + rule.text());
+  return {trial, folded(fmt::format("{}, before {}", trial, below.next_title))};
 }
 
 bool had_rule(const Layout& base, const RowReading& use, const Rule& rule) {
@@ -192,8 +222,15 @@ void note_untried_titles(Layout& layout, const Layout& base, const Reading& read
   std::set<std::string> tried;
   for_each_title(layout, reading, [&](std::size_t index, const Rule& rule, const Section& below) {
     const RowReading& use = reading.rows[index];
-    if (below.has_rows && below.shows(rule)) tried.insert(trial_of(use, rule));
-    if (!below.shows(rule) && !had_rule(base, use, rule)) layout.untried.insert(trial_of(use, rule));
+    const auto [trial, trial_in_place] = trials_of(use, rule, below);
+    if (below.tries(rule)) {
+      tried.insert({trial, trial_in_place});
+    } else if (below.has_rows && !had_rule(base, use, rule)) {
+      // Of several lines above the header, a later file may have only some.
+      const bool is_preamble = !use.place.table && reading.rows[index + 1].is_title;
+      if (!is_preamble || !below.shows(rule)) layout.untried.insert(trial);
+      if (below.may_be_empty(rule)) layout.untried.insert(trial_in_place);
+    }
   });
   for (const std::string& trial : tried) layout.untried.erase(trial);
 }
@@ -338,7 +375,8 @@ void tell_of_outgrown_choices(const Layout& layout, const Sheet& sheet, Reading&
         {News::Kind::kMissingLine, 0, "The short in " + in_quotes(symbol) + " is closed."});
   if (layout.untried.empty()) return;
   for_each_title(layout, reading, [&](std::size_t index, const Rule& rule, const Section& below) {
-    if (below.has_rows && below.shows(rule) && layout.untried.contains(trial_of(reading.rows[index], rule)))
+    const auto is_untried = [&](const std::string& trial) { return layout.untried.contains(trial); };
+    if (below.tries(rule) && std::ranges::any_of(trials_of(reading.rows[index], rule, below), is_untried))
       reading.news.push_back(
           {News::Kind::kChangedRow, index,
            fmt::format("Line {}: the choice on this title was made over other kinds of rows.",
@@ -351,7 +389,6 @@ Layout shared_part(Layout layout) {
   for (const auto& [row, rule] : layout.rows) chosen_symbols.insert(row.symbol);
   layout.portfolio.clear();
   layout.row_aliases.clear();
-  layout.untried.clear();
   std::erase_if(layout.aliases,
                 [&](const auto& alias) { return layout.asks.contains(alias_subject(alias.first)); });
   std::erase_if(layout.lines, [&](const auto& line) { return layout.asks.contains(line.first); });
@@ -386,6 +423,12 @@ std::optional<Layout> shared_after(const Layout& own, const Layout& earlier) {
       }
     }
   }
+  // What the portfolio knows of its own titles stands.
+  std::erase_if(others.untried, [&](const std::string& trial) {
+    const auto is_of = [&](const auto& line) { return trial.starts_with(trial_prefix(line.first)); };
+    return std::ranges::any_of(shared.lines, is_of);
+  });
+  shared.untried.merge(others.untried);
   shared.lines.merge(others.lines);
   shared.rows.merge(others.rows);
   shared.known.merge(others.known);

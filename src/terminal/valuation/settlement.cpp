@@ -25,6 +25,7 @@ struct Start {
   Layout layout;
   std::shared_ptr<const Reading> reading = std::make_shared<Reading>();
   std::vector<std::string> news;
+  bool is_borrowed = false;  ///< It was confirmed for another portfolio.
 };
 
 /// A table with no header could be anybody's, so most of its symbols must be ones that were confirmed.
@@ -94,6 +95,7 @@ Start saved_start(const HoldingsFile& file, FileReader& reader) {
     Start& start = starts.emplace_back(
         Start{Basis::kLayout, own.empty() ? saved.name : layout_name(shared_part(saved.layout)),
               fingerprint_of(saved.layout), saved.layout});
+    start.is_borrowed = own.empty() && !saved.is_given;
     start.layout.portfolio.clear();
     start.layout.asks = asks;
     drop_outgrown_values(start.layout, file.sheet, reader.portfolio());
@@ -115,10 +117,31 @@ Start saved_start(const HoldingsFile& file, FileReader& reader) {
   return std::move(best);
 }
 
+/// The standard headers are everybody's, so one portfolio cannot give them another meaning for the rest.
+void hold_against_standard(Start& borrowed, const Layout& standard, FileReader& reader) {
+  const bool borrows_mark = borrowed.layout.decimal_mark != 0;
+  if (borrowed.layout.tables == standard.tables && !borrows_mark) return;
+  const std::shared_ptr<const Reading> reading = reader.read(standard);
+  if (borrows_mark && std::ranges::count(reading->news, News::Kind::kDecimalMark, &News::kind) > 0) {
+    borrowed.layout.decimal_mark = 0;
+    borrowed.reading = reader.read(borrowed.layout);
+    borrowed.news.emplace_back("The decimal mark was chosen for another portfolio.");
+  } else if (reading->news.empty() && !std::ranges::equal(reading->holdings, borrowed.reading->holdings, {},
+                                                          &Holding::quantity, &Holding::quantity)) {
+    borrowed.news.emplace_back("The standard format reads this file otherwise.");
+  }
+  if (!borrowed.news.empty()) borrowed.basis = Basis::kUnconfirmed;
+}
+
 Start start_for(const HoldingsFile& file, FileReader& reader) {
   Start saved = saved_start(file, reader);
-  std::optional<Layout> standard = saved.basis == Basis::kLayout ? std::nullopt : standard_layout(file.sheet);
+  if (saved.basis == Basis::kLayout && !saved.is_borrowed) return saved;
+  std::optional<Layout> standard = standard_layout(file.sheet);
   if (!standard) return saved;
+  if (saved.basis == Basis::kLayout) {
+    hold_against_standard(saved, *standard, reader);
+    return saved;
+  }
   std::shared_ptr<const Reading> reading = reader.read(*standard);
   const bool has_saved = !saved.layout.tables.empty();
   const auto is_change = [](const News& news) {
