@@ -228,7 +228,7 @@ void note_untried_titles(Layout& layout, const Layout& base, const Reading& read
     } else if (below.has_rows && !had_rule(base, use, rule)) {
       // Of several lines above the header, a later file may have only some.
       const bool is_preamble = !use.place.table && reading.rows[index + 1].is_title;
-      if (!is_preamble || !below.shows(rule)) layout.untried.insert(trial);
+      if (!below.shows(rule) || !is_preamble) layout.untried.insert(trial);
       if (below.may_be_empty(rule)) layout.untried.insert(trial_in_place);
     }
   });
