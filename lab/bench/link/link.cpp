@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/config/address.h"
+#include "base/os/real_time.h"
 #include "base/record/keys_channel.h"
 
 namespace kestrel::lab::link {
@@ -46,6 +47,9 @@ Link::Link(const workload::LinkProfile& profile, std::vector<Uplink> uplinks, os
   monitor_line_.emplace(kDownlinkDelay, std::chrono::milliseconds(5),
                         [this](auto packets, auto) { send_to_monitors(packets); });
   thread_ = std::jthread([this](const std::stop_token& stop) {
+    // Its socket holds a fast link's air for only some tens of milliseconds. When that overflows, it drops
+    // far more of the air than of the probes, and so the servers would hand over for a fault of the bench's.
+    os::ask_for_real_time();
     std::vector<int> sockets;
     for (const Uplink& uplink : uplinks_)
       std::ranges::copy(uplink.from_servers.descriptors(), std::back_inserter(sockets));

@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <future>
+
+#include "base/os/real_time.h"
 #include "base/os/scratch_folder.h"
 #include "format/repair/stream_record.h"
 #include "format/repair/window_code.h"
@@ -66,6 +69,26 @@ TEST(BenchLink, DoesNotTakeAStandbyThatProbesForTheBroadcaster) {
   carry(1, wire::write_packet({{wire::Flow::kLongSums, 4, 1}, Bytes(500)}));
   carry(2, wire::write_probe({}));
   EXPECT_EQ(link.last_sender(), 1);
+}
+
+TEST(BenchLink, CarriesAtRealTimePriorityWhereThatIsAllowed) {
+  const os::ListenSettings any_port{{.host = INADDR_LOOPBACK}};
+  os::UdpReceiver listener(any_port);
+  std::vector<Uplink> uplinks;
+  uplinks.push_back(
+      {os::LineReceiver(any_port, wire::is_for_second_port), air_sender({listener.address()}, "")});
+  os::UdpSender server = air_sender({uplinks.back().from_servers.address()}, "");
+  const os::ScratchFolder folder;
+  const Link link({.rate_bits_per_second = 1'000'000, .max_packet_bytes = 1500}, std::move(uplinks),
+                  air_sender({listener.address()}, ""), 1ms, {folder.path()});
+  const Bytes probe = wire::write_probe({});
+  ASSERT_TRUE(server.send(std::span(&probe, 1)));
+  while (listener.drain([](ByteView, Instant) {}) == 0) listener.wait(100ms);
+
+  int real_time_threads = 0;
+  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task"))
+    real_time_threads += sched_getscheduler(std::stoi(task.path().filename())) == SCHED_FIFO ? 1 : 0;
+  EXPECT_EQ(real_time_threads, std::async(std::launch::async, os::ask_for_real_time).get() ? 1 : 0);
 }
 
 // The tap follows the written format, and the encoder is the product's, so this holds one against the other.

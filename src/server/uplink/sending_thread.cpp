@@ -3,6 +3,7 @@
 #include <pthread.h>
 
 #include "base/os/clock.h"
+#include "base/os/real_time.h"
 #include "base/os/waits.h"
 #include "server/settings/key_files.h"
 #include "server/uplink/popularity.h"
@@ -88,10 +89,7 @@ SendingThread::SendingThread(const settings::ServerConfig& config, Transmitter& 
 
 void SendingThread::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "kestrel-send");
-  // Air is lost whenever this thread waits for a processor, and the link's rate bounds its work. So it asks
-  // for the lowest real-time priority. An unprivileged server may be refused, and runs on.
-  const sched_param lowest{.sched_priority = 1};
-  pthread_setschedparam(pthread_self(), SCHED_FIFO, &lowest);
+  os::ask_for_real_time();
   bool sent = false;
   const Transmitter::Send send = [&](std::vector<Bytes> datagrams) {
     if (datagrams.empty()) return;

@@ -52,7 +52,7 @@ void Surveyor::receive(ByteView datagram, Instant arrival) {
   const std::uint32_t whole_flow = (std::uint32_t{packet->channel} << 16U) | (std::uint32_t{sender} << 8U) |
                                    static_cast<std::uint32_t>(flow);
   if (std::exchange(sender_, sender) != sender) sender_since_ = arrival;
-  if (!air_.count(whole_flow, number, arrival)) comparable_from_ = arrival;
+  if (!air_.count(whole_flow, number, arrival)) comparable_from_ = std::max(comparable_from_, arrival);
 }
 
 void Surveyor::take(const wire::Probe& probe, Instant arrival) {
@@ -103,7 +103,8 @@ failover::HeardUplink Surveyor::judge(const Uplink& uplink, ProbePace pace, Inst
 
 void Surveyor::advance(ProbePace pace, std::uint64_t dropped_here, Instant now) {
   if (!started_) started_ = now;
-  if (std::exchange(dropped_here_, dropped_here) != dropped_here) comparable_from_ = now;
+  // A slow round over the sockets may end long after `now`, and so may the drops that it finds.
+  if (std::exchange(dropped_here_, dropped_here) != dropped_here) comparable_from_ = std::max(now, last_air_);
   if (now < next_survey_) return;
   next_survey_ = now + kBetweenSurveys;
   failover::Survey survey{.silence = now - std::max(last_air_, *started_),

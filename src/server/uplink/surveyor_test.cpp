@@ -36,6 +36,14 @@ class AMonitor : public testing::Test {
     }
     return now - began;
   }
+  /// It takes in every probe and half of the air, and does not come to its survey.
+  void hear_round(Duration span) {
+    for (const Instant end = now + span; now < end; now += 1ms) {
+      usual = usual + 2;
+      surveyor.receive(wire::write_packet({usual, body}), now);
+      if (const auto probe = prober.take(pace, true, now)) surveyor.receive(wire::write_probe(*probe), now);
+    }
+  }
   [[nodiscard]] failover::HeardUplink heard() const {
     const failover::Survey survey = surveyor.survey();
     return survey.uplinks.empty() ? failover::HeardUplink() : survey.uplinks.front();
@@ -78,6 +86,23 @@ TEST_F(AMonitor, BlamesNoUplinkForItsOwnFades) {
 TEST_F(AMonitor, BlamesNoUplinkForWhatItsMachineDrops) {
   drops = true;
   EXPECT_EQ(listen_for(5s, {.air = 0.5}), 5s);
+}
+
+TEST_F(AMonitor, BlamesNoUplinkForWhatItsMachineDropsDuringOneSlowRound) {
+  ASSERT_EQ(listen_for(1s, {}), 1s);
+  const Instant woke = now;
+  hear_round(500ms);
+  surveyor.advance(pace, ++dropped, woke);
+  EXPECT_EQ(listen_for(1s, {}), 1s);
+}
+
+TEST_F(AMonitor, RemembersItsMachinesDropsThoughAnotherSocketHoldsAnOlderPacketOfANewFlow) {
+  ASSERT_EQ(listen_for(1s, {}), 1s);
+  const Instant woke = now;
+  hear_round(500ms);
+  surveyor.advance(pace, ++dropped, now);
+  surveyor.receive(wire::write_packet({{wire::Flow::kShortSums, 7}, body}), woke);
+  EXPECT_EQ(listen_for(1s, {}), 1s);
 }
 
 TEST_F(AMonitor, TellsADeadUplinkByItsIdleProbes) {
