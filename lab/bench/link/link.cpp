@@ -62,6 +62,8 @@ Link::Link(const workload::LinkProfile& profile, std::vector<Uplink> uplinks, os
 
 Link::~Link() {
   thread_ = {};
+  // The servers may still be sending, and what overflows from now on is no loss.
+  for (const Uplink& uplink : uplinks_) totals_.missed += uplink.from_servers.counters().kernel_drops;
   monitor_line_.reset();
   for (Carrier& carrier : carriers_) {
     carrier.terminal_line.reset();
@@ -69,7 +71,6 @@ Link::~Link() {
   }
   totals_.busiest_second_bytes = limit_.busiest_second_bytes();
   totals_.missed += to_terminals_.counters().failed;
-  for (const Uplink& uplink : uplinks_) totals_.missed += uplink.from_servers.counters().kernel_drops;
   for (Carrier& carrier : carriers_) carrier.tap.finish(std::exchange(totals_, {}));
 }
 
