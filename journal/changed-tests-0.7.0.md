@@ -88,3 +88,4 @@ No check of an acknowledged write was loosened. The expected failures of mended 
 | Check | What changed | Why |
 |---|---|---|
 | `Confirming.ANumberThatEitherMarkExplainsIsAskedAbout` | Its portfolio has a name. It also demands that another's standard file is asked for its mark, and that a broker's headers still share theirs. | It demanded that one file's mark settle any other with the standard headers, which gave [a wrong total](choices-by-portfolio.md#choices-that-decided-nothing). |
+| The planted bug "a title is shared though no share has shown its choice" | It now drops the untried titles from the shared layout. Its test is the same. | The shared layout keeps that list, which made the condition that it removed a second defence. That condition is deleted. |

@@ -263,16 +263,15 @@ std::set<std::string> kept_titles(const Layout& base, const std::string& portfol
   return titles;
 }
 
-/// The titles whose choices were not shown to hold for any portfolio, and the holdings that were skipped for
-/// lack of a quantity.
+/// The holdings that were skipped as titles, for lack of a quantity.
 std::set<std::string> unproven_titles(const Layout& layout, const Layout& base, const Sheet& sheet,
                                       const Reading& reading, const Market& market) {
   std::set<std::string> unproven = kept_titles(base, reading.portfolio);
-  for_each_title(layout, reading, [&](std::size_t index, const Rule& rule, const Section& below) {
+  for_each_title(layout, reading, [&](std::size_t index, const Rule& rule, const Section& /*below*/) {
     const RowReading& use = reading.rows[index];
     if (had_rule(base, use, rule)) return;
     const auto symbols = use.place.table ? layout.tables[*use.place.table].find(Role::kSymbol) : std::nullopt;
-    if (market.lists(std::string(sheet.rows[index].cell(symbols))) || !below.shows(rule))
+    if (market.lists(std::string(sheet.rows[index].cell(symbols))))
       unproven.insert(use.has_own_rule ? use.own_key().wording : use.line_key);
   });
   return unproven;
