@@ -41,22 +41,25 @@ class Sieve {
 
   [[nodiscard]] bool is_idle() const { return jobs_.empty(); }
   [[nodiscard]] bool awaits_pages() const { return awaits_pages_; }
+  /// How many changes have left a record in doubt, since no cached page ruled it out.
+  [[nodiscard]] std::uint64_t doubts() const { return doubts_; }
   [[nodiscard]] bool is_pinned() const { return pinned_ != kNever; }
   /// Whether it is pinned, and the cache no longer shows what has changed since.
   [[nodiscard]] bool is_lost() const { return is_lost_; }
   /// About what it holds between jobs.
-  [[nodiscard]] std::size_t memory_bytes() const {
-    return 96 * found_.keys.size() + 48 * found_.slots.size();
-  }
+  [[nodiscard]] std::size_t memory_bytes() const { return 96 * found_.keys.size() + 48 * found_.waiting(); }
 
  private:
   friend class Sieves;
 
   struct Findings {
+    [[nodiscard]] std::size_t waiting() const { return edited.size() + slots.size(); }
+
     bool has_read_rings = false;
     std::map<GroupIndex, std::vector<bool>> taken;  ///< The pages that need no more sifting.
     std::optional<std::string> reached = "";        ///< The first key whose page may not be among those.
     Version latest = 0;                             ///< Of the pages that were used.
+    std::set<RecordId> edited;                      ///< The slots that are yet to be screened.
     std::set<RecordId> slots;                       ///< Whose keys are yet to be looked up.
     std::set<std::string> keys;
     std::uint64_t edition = 1;
@@ -64,6 +67,7 @@ class Sieve {
   struct Sifting {
     Job<std::vector<RecordId>> job;
     std::optional<std::string> horizon;  ///< As it stands without this job and the later ones.
+    bool is_of_edits = false;
   };
   struct CopiedPage {
     PageNumber page = 0;
@@ -84,6 +88,9 @@ class Sieve {
   KeyRange range_of(PageNumber page);
   std::vector<CopiedPage> take_pages(std::size_t wanted);
   [[nodiscard]] bool has_room_for_slots() const;
+  /// Drops the edited slots that the cached pages rule out. Most edits are differences, which alone rule out
+  /// nothing, and beyond the cache each record that had to be read for that would take a turn.
+  void screen_edited();
   /// Returns whether it stopped at its limit.
   bool look_up_slots();
   /// Leaves only those keys, from pages later than the pinned version, that had their slots then.
@@ -96,6 +103,7 @@ class Sieve {
   Findings found_;
   std::deque<Sifting> jobs_;
   std::size_t pages_in_job_ = 1;
+  std::uint64_t doubts_ = 0;
   bool awaits_pages_ = false;
   bool is_lost_ = false;
 };

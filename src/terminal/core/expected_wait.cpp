@@ -20,6 +20,10 @@ constexpr const char* kTooWeak = "the signal is too weak for reads to end";
 constexpr const char* kLossRemedy = " (a higher design_loss on the servers would help)";
 constexpr const char* kBurstRemedy =
     " (if they are brief, a higher design_burst_ms on the servers would help)";
+constexpr const char* kChangingSearch =
+    ", and may not end while the searched fields keep changing (raise cache_bytes, or search a steady field "
+    "and "
+    "filter the answer)";
 constexpr const char* kLiveCode =
     "the servers air these fields in the live code, which only releases up to 0.6.0 can read: upgrade the "
     "servers";
@@ -111,6 +115,7 @@ Pending describe_wait(const Read& read, const LocalCache& cache, const wire::Bea
   const GroupSet groups = read.choice() ? read.choice()->groups : ~GroupSet{0};
   if ((groups & beacon.live_groups()) != 0)
     return {Condition::kUnknownFormat, kLiveCode, shortfall.records_held, shortfall.records_wanted};
+  if (shortfall.keeps_growing && !cache.policy().has_room_for_all()) pending.reason += kChangingSearch;
   const GroupSet missing = missing_groups(shortfall, groups);
   Duration period = longest_period(missing, beacon);
   loss = loss_of(missing, loss, beacon);

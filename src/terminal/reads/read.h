@@ -18,6 +18,7 @@ struct Shortfall {
   bool keys_unknown = false;
   bool needs_history = false;
   bool lacks_only_history = false;
+  bool keeps_growing = false;  ///< Changes have given a search more records to read while it waits.
 };
 
 /// The pages of keys that a scan has read, and the key whose page it needs next.
