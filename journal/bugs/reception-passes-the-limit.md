@@ -22,4 +22,11 @@ the largest first. Each keeps its models and 144,000 bytes.
 
 **Tests.** `BulkDecoder.GivesUpEquationsThatPileUpInAFullCacheThoughTheirRowsAreTheNewest` and `ChannelMemory.OfTheOthersMakesWayForALargeReport`.
 
-**Left.** With eight channels, batches of about 280 kB and 12% loss, a model tester saw a cache of 1.2 MB reach 1.35 and 1.36 MB, before this fix too. It is untraced, and has no test of its own.
+**Three later seeds** failed on 22a01a47, and are now `FullCaches/QuickSeeds`. They have no scripted test.
+
+- In 7100114 and 7100838 a small cache was 50 and 507 bytes over. The receiver gave up rows by its own count, but their chunks also held pages, so less was freed. It now goes on until the cache fits or it has no more.
+- In 7100094 a small watch was refused while 153 KB of reports and equations waited at a hole. Those were given up only before the reads had worked, and a page of keys then filled the cache. They now go before a read gives way.
+
+**Left.** Each channel keeps its models and up to 144,000 bytes. A simulated cache of 1.5 MB, with batches of 260 kB or 1.2 MB and no loss or 12%, kept its limit with 4 and 8 channels, and reached 1.69 MB with 16.
+With one channel and 12% loss it held 1.56 MB for 40 ms, while a report of 1.2 MB was being mended and the next had begun. Only the newest report can be passed for its size, and the older is given up once it is a gap.
+A model tester's 2.8 MB in such a cache was not reproduced. With eight channels, batches of about 280 kB and 12% loss, a model tester saw a cache of 1.2 MB reach 1.35 and 1.36 MB, before this fix too. It is untraced, and has no test of its own.

@@ -22,6 +22,9 @@ TEST_P(QuickSeeds, KeepEveryPromise) {
 INSTANTIATE_TEST_SUITE_P(Simulation, QuickSeeds, testing::Range(1, 7));
 // In each of these, a terminal is asked for a channel that has fallen behind its others.
 INSTANTIATE_TEST_SUITE_P(Channels, QuickSeeds, testing::Values(48, 53, 74, 84));
+// A small cache fills: with reports behind a hole in the first, and with rows that lie among pages in the
+// others.
+INSTANTIATE_TEST_SUITE_P(FullCaches, QuickSeeds, testing::Values(7'100'094, 7'100'114, 7'100'838));
 
 TEST(Simulation, ASeedReplaysExactly) { EXPECT_TRUE(simulate(7) == simulate(7)); }
 

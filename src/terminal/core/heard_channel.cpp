@@ -95,7 +95,8 @@ void HeardChannel::fit(Instant now) {
     if (bytes <= tuner_.share() || cache == nullptr) return;
     if (reads_.make_room(*cache, bytes - tuner_.share())) continue;
     const std::size_t overflow = tuner_.overflow(read_load());
-    freed = overflow > 0 && (tuner_.drop_deferred() || reads_.give_way(*cache, overflow));
+    freed = overflow > 0 && (tuner_.drop_deferred() || tuner_.skip_until_it_fits(now, read_load()) ||
+                             reads_.give_way(*cache, overflow));
   }
 }
 

@@ -343,9 +343,7 @@ void Tuner::advance(Instant now, const ReadLoad& reads) {
                            patience_for(section, beacon_, reports_, settings_.cache_bytes, reads), now))
         apply_reports(now);
     }
-    // Reports also pile up behind a hole before a section has begun, which is no gap.
-    if (gap(now) != Gap::kNone || !std::ranges::all_of(begun_, std::identity()))
-      skip_until_it_fits(now, reads);
+    skip_until_it_fits(now, reads);
   });
 }
 
@@ -353,8 +351,13 @@ void Tuner::fit(Instant now, const ReadLoad& reads) {
   const std::size_t limit = std::min(share_, PageArena::kMostBytes);
   if (cache_)
     cache_->tidy(limit - std::min(limit, reception_bytes() + reads.bytes), reads.unwatched_keys, now);
-  for (int step = 0; step < static_cast<int>(Saving::kCount) && memory_bytes(reads) > limit; ++step)
-    give_up(static_cast<Saving>(step), memory_bytes(reads) - limit, now);
+  for (int step = 0; step < static_cast<int>(Saving::kCount) && memory_bytes(reads) > limit;) {
+    const auto saving = static_cast<Saving>(step);
+    const std::size_t received = receiver_.memory_bytes();
+    give_up(saving, memory_bytes(reads) - limit, now);
+    // Rows that share their chunks with pages free less than the receiver counts, so it may have to go on.
+    if (saving != Saving::kArrivingPackets || receiver_.memory_bytes() >= received) ++step;
+  }
   while (cache_ && memory_bytes(reads) > limit && pass_large_report(now)) continue;
 }
 
@@ -409,8 +412,11 @@ void Tuner::give_up(Saving saving, std::size_t bytes, Instant now) {
     cache_->give_up(Saving::kHoles, bytes, now);
 }
 
-void Tuner::skip_until_it_fits(Instant now, const ReadLoad& reads) {
+bool Tuner::skip_until_it_fits(Instant now, const ReadLoad& reads) {
+  // Reports also pile up behind a hole before a section has begun, which is no gap.
+  if (gap(now) == Gap::kNone && std::ranges::all_of(begun_, std::identity())) return false;
   fit(now, reads);
+  const std::size_t before = memory_bytes(reads);
   while (memory_bytes(reads) > share_ && reports_.drop_for_replay(beacon_.replay_pending, now)) continue;
   for (const Section section : kSections) {
     while (memory_bytes(reads) > share_ && reports_.stream(section).give_up({.out_of_memory = true}, now)) {
@@ -418,6 +424,7 @@ void Tuner::skip_until_it_fits(Instant now, const ReadLoad& reads) {
       fit(now, reads);
     }
   }
+  return memory_bytes(reads) < before;
 }
 
 std::size_t Tuner::reception_bytes() const {

@@ -70,6 +70,9 @@ class Tuner {
   [[nodiscard]] std::size_t overflow(const ReadLoad& reads) const;
   /// Drops the frames that wait for their models. Returns whether there were any.
   bool drop_deferred();
+  /// Drops what waits behind holes, or gives those up, until it is within its share. Says whether that freed
+  /// any.
+  bool skip_until_it_fits(Instant now, const ReadLoad& reads);
   /// Starts an empty cache under the feed's schema.
   LocalCache& resume();
   /// Drops the cache, and all that has been heard for it.
@@ -152,8 +155,6 @@ class Tuner {
   void give_up(Saving saving, std::size_t bytes, Instant now);
   /// Gives up on a section of the arriving report if that is too large for this cache. Says whether it did.
   bool pass_large_report(Instant now);
-  /// Gives up on repair while evicting is not enough.
-  void skip_until_it_fits(Instant now, const ReadLoad& reads);
   /// The memory of what has been received and is not yet in the cache.
   [[nodiscard]] std::size_t reception_bytes() const;
   /// Starts again if the action finds that signed data contradicts itself.
