@@ -216,6 +216,7 @@ A file stays under the first heading if it left anything open, though later work
 
 ### Open, wholly or in part
 
+- [A new terminal can have an acknowledged write late](bugs/new-listener-has-a-write-late.md)
 - [Aliases still took other companies, and new checks refused sound files](bugs/aliases-and-sound-holdings.md)
 - [Two seeds fail through faults of the simulation](bugs/two-seeds-that-blame-the-terminal.md)
 - [Anybody with a dish sees each seat's number and channels](bugs/seats-are-named-in-clear.md)

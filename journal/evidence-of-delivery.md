@@ -189,5 +189,5 @@ The cost is that a full cache no longer cuts short the wait for a promised repla
 ## What it leaves
 
 - A relay cannot tell which section or class a sum mends. Ordinary loss is taken to be mended, as it is on the way from the relay to the terminals.
-- A terminal that has listened for under a second lacks the window for repair. If the monitors mend a hole by long sums, nothing is replayed, and it waits for the pages.
+- A new terminal lacks the window for repair. If the monitors mend a hole by long sums, nothing is replayed, and [it has the write late](bugs/new-listener-has-a-write-late.md).
 - Handovers and health still read `Reach`, and not the rows.
