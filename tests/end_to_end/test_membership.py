@@ -42,7 +42,8 @@ def test_a_server_is_replaced_by_an_empty_one(make_feed):
     lost.kill()
     shutil.rmtree(lost.data)
     publish(first, 11)
-    assert "does not answer" in kestrel("members", first.config, check=False).stdout
+    table = kestrel("members", first.config, check=False).stdout
+    assert table.split()[:2] == ["SERVER", "VOTE"] and "does not answer" in table
     assert (
         "nothing can be lost" in kestrel("replace", "--config", first.config, lost.name, check=False).stdout
     )

@@ -122,7 +122,7 @@ TEST(MemoryFile, IsNotBelievedOnceASecondProcessHasGoneOnWithoutIt) {
 TEST(Supervisor, EmptyFoldersStartNoLog) {
   TestCluster cluster(3);
   cluster.start_all();
-  EXPECT_TRUE(cluster.says(kA, "no server has a log or a permit"));
+  EXPECT_TRUE(cluster.says(kA, "no server has a log or a permit for one: see `kestrel restore`"));
   EXPECT_FALSE(cluster.log(kA).write_marker(kShortWait));
 }
 

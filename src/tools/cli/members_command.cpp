@@ -36,7 +36,7 @@ Json row_as_json(const cluster::Roster::Row& row) {
 
 void print_table(const Json& members) {
   constexpr std::string_view kLine = "{:<12} {:<8} {:<7} {:>10}  {}\n";
-  fmt::print(kLine, "SERVER", "SEAT", "WRITES", "ON DISK", "STATE");
+  fmt::print(kLine, "SERVER", "VOTE", "WRITES", "ON DISK", "STATE");
   for (const Json& member : members) {
     const Json& version = member["version_on_disk"];
     fmt::print(kLine, member["name"].get<std::string>(), member["seat"].get<std::string>(),
