@@ -33,11 +33,15 @@ def check_readme(tree, place):
     """All but the last command, which runs until it is stopped. A draft now needs the prices' terms."""
     blocks = (tree / "README.md").read_text().split("\n\n")
     commands = next(block for block in blocks if block.startswith("    build/kestrel draft"))
-    if "--multiplier" not in commands:
-        commands = commands.replace(" > schema.json", f" {' '.join(map(str, SHARE_PRICES))} > schema.json")
     (place / "build").mkdir()
     (place / "build" / "kestrel").symlink_to(KESTREL)
     script = "trap 'kill $(jobs -p); wait' EXIT\n" + textwrap.dedent(commands).rpartition("\n")[0]
+    if "--multiplier" not in script:
+        refused = run("timeout", DEADLINE_S, "bash", "-ec", script, cwd=place, check=False)
+        assert refused.returncode != 0 and not (place / "feed").exists(), refused
+        # The draft's remarks name that option too, so only the error counts.
+        assert "--multiplier" in refused.stderr.partition("kestrel: ")[2], refused
+        script = script.replace(" > schema.json", f" {' '.join(map(str, SHARE_PRICES))} > schema.json")
     assert "290.01" in run("timeout", DEADLINE_S, "bash", "-ec", script, cwd=place).stdout
 
 

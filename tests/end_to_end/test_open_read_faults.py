@@ -1,5 +1,6 @@
 """Open faults of reads, as strict expected failures. Each has a file in journal/bugs."""
 
+import contextlib
 import random
 import string
 
@@ -41,6 +42,25 @@ def test_a_new_terminal_reads_a_small_channel_of_a_feed_with_words_in_a_few_cycl
                 terminal.read(["K00007"], ["bid"], timeout=25)
             except (library.Waiting, library.Stale) as error:
                 pytest.fail(f"the {name} terminal had no price after five cycles: {error}")
+
+
+def test_records_under_a_kept_prefix_are_answered_at_once(make_feed, tmp_path):
+    dice = random.Random(1)
+    records = "symbol,bid,token\n" + "".join(
+        f"K{n:05},1.00,{dice.randbytes(200).hex()}\n" for n in range(30_000)
+    )
+    schema = {**SCHEMA, "fields": [*SCHEMA["fields"], {"name": "token", "type": "bytes"}]}
+    feed = make_feed("--cache-bytes", 2_000_000, schema=schema, records=records, rate=16_000_000)
+    kept = range(0, 30_000, 1500)
+    with terminal_with(feed, tmp_path, f"keep = {[f'K{n // 100:03}' for n in kept]}") as terminal:
+
+        def are_at_hand_after_a_turn(part):
+            terminal.read([f"K{n + 300 * (part + 1):05}" for n in kept], timeout=DEADLINE_S)
+            with contextlib.suppress(library.Waiting, library.Stale):
+                return terminal.read([f"K{n + 50:05}" for n in kept[part::4]], timeout=0)
+
+        # What has been asked for is kept too, so each try asks under other prefixes, all over the market.
+        assert any(are_at_hand_after_a_turn(part) for part in range(4))
 
 
 def test_a_snapshot_outlasts_a_removal_in_a_small_channel(make_feed, tmp_path):

@@ -95,12 +95,12 @@ def set_volumes(feed, volume):
     batch.execute()
 
 
-def follow(site, machine, secret, seen, is_removed):
+def follow(site, machine, secret, seen, pace, is_removed):
     """Watches from the other machine until the volume is -1. `seen` holds the last version and volume."""
     with open(machine.wrapper[1].removeprefix("--net=")) as namespace:
         assert ctypes.CDLL(None).setns(namespace.fileno(), CLONE_NEWNET) == 0
     asked, request = time.monotonic_ns(), json.dumps({"keys": KEYS, "fields": ["volume"]})
-    with site.open("/v1/watch?interval_ms=200", request, secret) as lines:
+    with site.open(f"/v1/watch?{pace}", request, secret) as lines:
         for line in filter(bytes.strip, until_deadline(lines)):
             if (update := json.loads(line))["state"] != "live":
                 continue
@@ -121,12 +121,14 @@ def test_forty_clients_on_another_machine_watch_and_a_removed_tokens_stream_ends
     # Each is a process, since one Python process cannot keep up with forty whole streams.
     fork = multiprocessing.get_context("fork")
     seen = [fork.Array("q", 2) for _ in secrets]
+    # Half get every version's changes. Each batch changes every key, so their lines are whole too.
+    paces = ["interval_ms=200", "changes=1"] * 20
     set_volumes(site.feed, 0)
     with contextlib.closing(Machine("192.0.2.1")) as machine, contextlib.ExitStack() as stack:
         desks = []
-        for secret, own in zip(secrets, seen):
+        for secret, own, pace in zip(secrets, seen, paces):
             desks.append(
-                fork.Process(target=follow, args=(site, machine, secret, own, secret == secrets[-1]))
+                fork.Process(target=follow, args=(site, machine, secret, own, pace, secret == secrets[-1]))
             )
             desks[-1].start()
             stack.callback(desks[-1].join)

@@ -241,13 +241,23 @@ TEST_F(Bulk, AReceiverThatStartsInSteadyLossSoonCatchesUpNearTheCache) {
 }
 
 TEST_F(Bulk, AReceiverThatIsShortOfTimeLeavesABurstUntilItHasTime) {
-  send(12s);
+  // It passes over every sum that it does not work out.
+  const auto sums_passed_over = [&](Duration span) {
+    double sums = 0;
+    send(span, [&](const Bytes& packet) {
+      if (!receiver.passes_over(packet, false)) return hear(packet);
+      ++sums;
+    });
+    return sums;
+  };
+  send(9s);
+  const double all_sums = sums_passed_over(3s);
   receiver.set_short_of_time(true);
   send(300ms, 1);
-  send(3s);
+  EXPECT_LT(all_sums - sums_passed_over(3s), rate / 20);
   EXPECT_LT(receiver.counters().rows_recovered, rate / 100);
   receiver.set_short_of_time(false);
-  send(3s);
+  EXPECT_GT(all_sums - sums_passed_over(3s), rate / 10);
   EXPECT_GT(receiver.counters().rows_recovered, rate / 10);
   send(9s);
   EXPECT_EQ(missing(), 0);

@@ -3,6 +3,7 @@
 #include <map>
 #include <random>
 
+#include "expected_failure.h"
 #include "server/loads/load_state.h"
 
 namespace kestrel::loads {
@@ -254,6 +255,18 @@ TEST(Sources, AnOwnerThatWasStoredByNameIsKnownByItsIdFromThenOn) {
   state = copied(state);
   state.sources.identify_owners([](std::string_view /*name*/) { return 3; });
   EXPECT_EQ(state.sources[0].owner, 2);
+}
+
+TEST(KeyFilter, ClaimsNoNewKeyAfterTenMillion) {
+  std::mt19937_64 random(1);
+  // These hashes all fall in the first of its 4,096 blocks.
+  const auto hash = [&] { return random() >> 12U; };
+  KeyFilter filter;
+  for (int key = 0; key < 10'000'000 / 4096; ++key) filter.add(hash());
+  int claimed = 0;
+  for (int key = 0; key < 100'000; ++key) claimed += filter.may_have(hash()) ? 1 : 0;
+  EXPECT_LT(claimed, 200);
+  expect_failure("new keys", [&] { EXPECT_EQ(claimed, 0) << "it claims new keys"; });
 }
 
 TEST(LoadState, OpensWithTheFilterOfAnEarlierRelease) {

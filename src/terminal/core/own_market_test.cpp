@@ -1,4 +1,5 @@
 // A desk that works with a part of a market which is several times its cache.
+#include "expected_failure.h"
 #include "terminal/core/test_traffic.h"
 
 namespace kestrel::terminal_testing {
@@ -47,6 +48,61 @@ TEST_F(DesksOwnMarket, ARangeThatIsReadAgainAndAgainIsKeptUnasked) {
   start({});
   EXPECT_LT(immediate_reads(5000, 2000), 8);
   EXPECT_EQ(immediate_reads(5000, 2000), 8);
+}
+
+/// Its names are noise, and three times the cache.
+class NoisyMarket : public testing::Test {
+ public:
+  static constexpr std::size_t kKeys = 60'000;
+
+  NoisyMarket() {
+    rename_too(rig, 6, 100, kKeys);
+    rig.run(20s);
+  }
+  [[nodiscard]] double planned_wait() const { return seconds(rig.broadcaster.status().outlook.record_wait); }
+
+  double portfolios_wait() {
+    const Instant start = rig.now;
+    EXPECT_TRUE(rig.read({.keys = rig.some_keys(40, kKeys)}, 120s)) << rig.pending.reason;
+    return seconds(rig.now - start);
+  }
+
+  /// Reads ten pages of each of these keys' prefixes, by turns, and gives the seconds that it took.
+  double page_through(const std::vector<std::size_t>& firsts) {
+    const Instant start = rig.now;
+    const auto page_of_prefix = [](std::size_t first, std::size_t page) {
+      return core::Query{.prefix = numbered_key(first).substr(0, 6),
+                         .limit = 100,
+                         .after = numbered_key(first + 100 * page)};
+    };
+    const core::ReadId other = rig.terminal->open(page_of_prefix(firsts.back(), 0));
+    for (std::size_t page = 0; page < 10; ++page) {
+      for (const std::size_t first : firsts)
+        EXPECT_TRUE(rig.read(page_of_prefix(first, page), 60s)) << rig.pending.reason;
+    }
+    rig.terminal->close(other);
+    return seconds(rig.now - start);
+  }
+
+  Rig rig{noisy_store(kKeys, 100), 2'000'000};
+};
+
+TEST_F(NoisyMarket, AReadWaitsAsPlannedAndLossCostsLittleMoreThanItsShare) {
+  const double clear = portfolios_wait();
+  EXPECT_NEAR(clear, planned_wait(), planned_wait() / 4);
+  rig.loss = 0.1;
+  const double first = portfolios_wait();
+  expect_failure("a further turn", [&] { EXPECT_LT(first, clear * 1.5) << "it takes a further turn"; });
+  for (int read = 0; read < 3; ++read) EXPECT_LT(portfolios_wait(), clear * 1.5);
+}
+
+TEST_F(NoisyMarket, APrefixThatIsPagedThroughWaitsOnlyOnce) {
+  EXPECT_LT(page_through({31'000}), planned_wait() * 1.3);
+}
+
+TEST_F(NoisyMarket, TwoPrefixesThatArePagedThroughTogetherWaitOnlyOnce) {
+  const double wait = page_through({2000, 31'000});
+  expect_failure("many turns", [&] { EXPECT_LT(wait, planned_wait() * 1.3) << "they take many turns"; });
 }
 
 }  // namespace

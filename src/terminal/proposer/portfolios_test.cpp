@@ -1,6 +1,7 @@
 // An answer about one portfolio holds for its later files, and gives no other its total.
 #include <gmock/gmock.h>
 
+#include "expected_failure.h"
 #include "terminal/proposer/test_desk.h"
 
 namespace kestrel::valuation {
@@ -97,6 +98,8 @@ TEST(Portfolios, NorIsATitleSharedUntilAShareHasShownItsChoice) {
 TEST(Portfolios, AMinusOnANegativeRowNegatesNoLaterPositiveOne) {
   Desk desk = named_desk();
   ASSERT_EQ(desk.confirm("Symbol,Qty / AAA,10 / BBB,-2", {{"line 3", "minus"}}), "60 USD");
+  // Nor does it in the total that is shown while the question is open.
+  EXPECT_EQ(desk.value("Symbol,Qty / AAA,10 / BBB,2"), "unconfirmed 140 USD");
   EXPECT_EQ(desk.confirm("Symbol,Qty / AAA,10 / BBB,2"), "'line 3' is still open");
 }
 
@@ -107,6 +110,14 @@ TEST(Portfolios, AShortWithNoMarkIsAskedAboutAfterEachTradeInIt) {
   EXPECT_EQ(desk.confirm("Symbol,Qty / AAA,30 / BBB,7"), "'line 3' is still open");
   EXPECT_EQ(desk.confirm("Symbol,Qty / AAA,30 / BBB,7", {{"line 3", "count"}}), "440 USD");
   EXPECT_EQ(desk.value("Symbol,Qty / AAA,30 / BBB,5"), "400 USD");
+}
+
+TEST(Portfolios, AShortWithNoMarkIsNotKeptForALongOfTheSameQuantity) {
+  Desk desk = named_desk();
+  ASSERT_EQ(desk.confirm("Symbol,Qty / AAA,30 / BBB,5", {{"line 3", "minus"}}), "200 USD");
+  // A trade in AAA gives the same file whether BBB is still short, or was closed and bought long.
+  const std::string total = desk.value("Symbol,Qty / AAA,40 / BBB,5");
+  expect_failure("still a short", [&] { EXPECT_NE(total, "300 USD") << "it is still a short"; });
 }
 
 TEST(Portfolios, ASignThatTheFileLacksHoldsOnlyForTheAmountThatWasShown) {

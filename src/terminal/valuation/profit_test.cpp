@@ -3,6 +3,7 @@
 
 #include "base/record/basics.h"
 #include "base/record/utc_text.h"
+#include "expected_failure.h"
 #include "terminal/valuation/holdings_date.h"
 #include "terminal/valuation/reader.h"
 #include "terminal/valuation/valuation.h"
@@ -113,6 +114,20 @@ TEST_F(Profits, ASplitThatIsNotOverIsNamedAndCoversNoOther) {
   EXPECT_FALSE(value(held, "", "OPT@2030-01-31,A@2030-01-31").partial());
   records.at("A").back() = time_of("2030-02-01");
   EXPECT_EQ(value(held, "", "OPT@2030-01-31,A@2030-01-31").unvalued, 1U);
+}
+
+TEST_F(Profits, ASecondSplitOfOneDayIsNoticed) {
+  now = time_of("2030-01-31T12:00:00Z");
+  const auto notices_the_second = [&](const std::string& first, const char* second) {
+    records.at("A").back() = time_of(first);
+    EXPECT_FALSE(value("A,20\n", "", "A@" + first).partial());
+    records.at("A").back() = time_of(second);
+    return value("A,20\n", "", "A@" + first).partial();
+  };
+  EXPECT_TRUE(notices_the_second("2030-01-31T08:00:00Z", "2030-01-31T11:00:00Z"));
+  // Under a bare day, two splits leave the record that one would.
+  const bool by_the_day = notices_the_second("2030-01-31", "2030-01-31");
+  expect_failure("it passes", [&] { EXPECT_TRUE(by_the_day) << "it passes for the first"; });
 }
 
 }  // namespace

@@ -219,19 +219,23 @@ TEST(RetiredKeys, ComeBackMarkedHoweverManyFollowThem) {
   for (std::size_t key = 0; key < 4 * kMost; ++key)
     later.key_hashes.push_back(loads::key_hash(std::to_string(key)));
   loads::LoadState state;
-  state.apply({.ledger = {.retired = {{retired_on(1), {loads::key_hash("GONE")}}, later}}}, kMost);
+  const loads::LedgerChange earlier{retired_on(1), {loads::key_hash("GONE"), loads::key_hash("OWN")}};
+  state.apply({.ledger = {.retired = {earlier, later}}}, kMost);
   ASSERT_TRUE(state.retired.listers_of(loads::key_hash("GONE")).empty());
 
   TestFeed feed(with_drop_mark(TestFeed::old_schema()), state);
   feed.declare(closes_source("main"));
   feed.restart();
-  for (const std::string key : {"GONE", "NEW"}) feed.commit({{"HSET", key, "bid", "1"}});
-  EXPECT_EQ(feed.listing(), "GONE* NEW");
+  for (const std::string key : {"GONE", "NEW", "OWN"}) feed.commit({{"HSET", key, "bid", "1"}});
+  EXPECT_EQ(feed.listing(), "GONE* NEW OWN*");
   // The filter may be wrong, so no purge deletes the key unasked, and its publisher can declare it new.
+  feed.roll(closes_of("A"));
   feed.send(plan_purge(0, {}, feed.view()));
-  EXPECT_EQ(feed.listing(), "GONE* NEW");
-  feed.commit({{"HDEL", "GONE", "dropped_on"}});
-  EXPECT_EQ(feed.listing(), "GONE NEW");
+  EXPECT_EQ(feed.listing(), "A GONE* NEW OWN*");
+  feed.commit({{"HDEL", "OWN", "dropped_on"}});
+  EXPECT_EQ(feed.listing(), "A GONE* NEW OWN");
+  feed.roll(closes_of("A GONE"));
+  EXPECT_EQ(feed.listing(), "A GONE NEW OWN");
 }
 
 TEST_F(Roll, APublisherThatReplacesAMarkedRecordKeepsItsMark) {
