@@ -10,14 +10,14 @@ It read new test files only where they replace an old check.
 |---|---|---|
 | `RandomCrashes` with three servers | Its operator follows the advice whenever the status gives it, so a needless stop passes. The simulated supervisors forbid one, but use no real log. The checks of writes are unchanged. | Allow the advice only if at most one voter of the best log has kept its disk. |
 | The rig's `vouching`, which the harness still calls `kestrel` | It now answers round after round, so a needless second question passes. | Answer again only for certificates and channels, and use the plain command by default. |
-| The archive's test of survival | It no longer demands that a running archive outlast the move of its own host. An expected failure does, and the way round it is tested. | Give the archive a certificate of its own, and put that move back. |
-| `RetiredKeys.ComeBackMarkedHoweverManyFollowThem` | It passed, and is now an expected failure, since the filter that marked live keys falsely is gone. | Keep an exact set of the deleted keys. |
 
 ## Looser checks that were mended
 
 | Check | What is demanded now |
 |---|---|
 | `is_let_in` took any failed backup for a refusal. | It demands status 1 and the command's message. |
+| The archive's test of survival no longer moved its host. | The archive has a certificate of its own, and `test_it_goes_on_when_every_server_moves` is a plain test. |
+| `RetiredKeys.ComeBackMarkedHoweverManyFollowThem` failed while the filter of deleted keys was gone. | The filter is back, and the test passes with both of its rolls. |
 | The comparison of the plan with real processes only printed its figures. | It fails beyond a quarter. |
 | The promises named fewer cases of an old copy beside an empty disk than the model excuses, and not the new wait. | They name the wait, and copies from a change of voters. |
 
@@ -41,7 +41,7 @@ The rest are as strict or stricter. That includes `voters.pml`, whose excused st
 
 | Check | Change |
 |---|---|
-| The stories of a very slow disk and of a full one | They had come to pause the lagging server where they killed it, which avoided the new wait for an operator. The kill is back as a second case of each. The full disk's passes after `replace`, though that command reports no quorum. The slow one is an expected failure. No second reader saw these. |
+| The stories of a very slow disk and of a full one | They had come to pause the lagging server where they killed it, which avoided the new wait for an operator. The kill is back as a second case of each. The full disk's passes after `replace`, though that command reports no quorum. The slow one passes too, and is an expected failure only if the machines also reboot. |
 | `test_a_relay_does_not_vouch_for_the_start_of_a_loss` | It demands that each acknowledged write be readable within 10 s, until one is held back. A model found it as strict on false acknowledgements. It now passes a false vouch that repair makes good in time. |
 | The audit's publishers | Each sends a batch however short its branch. A model found that as strict. |
 
@@ -87,5 +87,32 @@ No check of an acknowledged write was loosened. The expected failures of mended 
 
 | Check | What changed | Why |
 |---|---|---|
-| `Confirming.ANumberThatEitherMarkExplainsIsAskedAbout` | Its portfolio has a name. It also demands that another's standard file is asked for its mark, and that a broker's headers still share theirs. | It demanded that one file's mark settle any other with the standard headers, which gave [a wrong total](choices-by-portfolio.md#choices-that-decided-nothing). |
+| `Confirming.ANumberThatEitherMarkExplainsIsAskedAbout` | Its portfolio has a name. It also demands that another's standard file is asked for its mark, and that a broker's headers still share theirs. | It demanded that one file's mark settle any other with the standard headers, which gave [a wrong total](choices-by-portfolio.md#choices-that-decided-nothing). A second model found it narrowed only there, and stricter otherwise: every earlier expectation stands with the same total, and the sharing that it showed is still shown under a broker's headers. |
 | The planted bug "a title is shared though no share has shown its choice" | It now drops the untried titles from the shared layout. Its test is the same. | The shared layout keeps that list, which made the condition that it removed a second defence. That condition is deleted. |
+
+## The reading of the whole release
+
+A model that changed no test read the changes to tests and promises from bfdabda4 to fb4d8662. It built and ran nothing. It did not read new test files, `voters.pml` or most of `lab/supervise`.
+It found no check of an acknowledged write or of an answer's value looser, beyond those above. It did find other looser checks that were not listed. Another model put these back and ran them, and nobody has read that work.
+
+| Check | What is demanded now |
+|---|---|
+| `KeyFilter.ClaimsNoNewKeyAfterTenMillion` had not come back with the filter. | It is as in 0.6.0, with its bound and its expected failure. |
+| `Bulk.AReceiverThatIsShortOfTimeLeavesABurstUntilItHasTime` bounded only the rows recovered. | It also bounds the sums that are worked out: 69 while short of time, and 283 afterwards. The old count was of recalled pages, which no longer exist, so the bounds of 75 and 150 are new. |
+| The forty desks had no stream of changes left. | Twenty follow every version's changes over TLS. In 0.6.0 it was 39. |
+| No end-to-end test used `keep`. | `test_records_under_a_kept_prefix_are_answered_at_once` does, and fails without that setting. A first try passed without it, since records that are asked for again and again are kept too. |
+| The live code's bound on the cost of 10% loss had no twin. | `NoisyMarket` has its workload and its bound of 1.5. The first read under the loss takes 2.2 times as long, even if the loss is declared, so that one is an expected failure. Later reads take at most 1.24 times as long. |
+| Nor had its two prefixes that are paged through together. | They take 13 times the planned wait, against the old bound of 1.3, so it is an expected failure. One prefix keeps the bound. |
+| No planted bug aimed at the line that saves a row's minus for its quantity alone. | A second defence asks the question anyway. But the line decides the unconfirmed total meanwhile, so a test demands that total, and a planted bug drops the line. |
+
+These stay looser than in 0.6.0.
+
+| Check or promise | What it no longer demands |
+|---|---|
+| An earlier release's README | It does not run as written, since `create` needs the prices' terms. The test demands a refusal that names `--multiplier`, and then adds the options. The changelog has the step. |
+| Temporary folders of end-to-end tests | They are in memory in all but eight files, so restores, old disks, changes of members and upgrades meet no real sync. |
+| The disk rule's test of a disk from before the last 200 lineages | That server had to join, and must now stop at "two histories". It is the safe side, but needs an operator where P6 says that it catches up. |
+| The test of seats that a fast clock has ended | They returned once the clock was set, and now need `--confirm-returns`. |
+| P3 between programs | Overlapping calls of two programs may return in either order. That was a known issue, and is now an exception in the promise. |
+| A row that was confirmed as a short | It stays one while its quantity is unchanged, where 0.6.0 asked again after any trade. An expected failure shows it. |
+| The planted bug "a page that the cache has changed enters a sum", and the rows' fuzzer | They went with the recall of pages from the cache. The fuzzer drops cached pages where it flipped their bits. A new planted bug and `is_intact` replace them. |

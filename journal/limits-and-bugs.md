@@ -45,6 +45,8 @@ Each is an expected failure.
 |---|---|
 | A file of instruments that means something else | `ResavedFiles.AnotherDaysPricesInANearCurrencyAreRefused`, `ResavedFiles.ASlipAmongPricesInOrderIsRefused`, `Twins.AlsoIfTheirNumbersKeepNoOrder`, `FilesEnd.NorDoesOneUnderANewKey`, `Draft.NorOneUnderAnUnknownLabel` |
 | Holdings that mean something else | `Names.ABareTickerOfAnotherMarketIsNotValued`, `WholeFiles.NoTrickyOnePassesUnderTheLayoutOfAnOrdinaryOne` |
+| A short that was closed and bought long | `Portfolios.AShortWithNoMarkIsNotKeptForALongOfTheSameQuantity` |
+| [Two splits on one day](supplied-signs.md#what-is-left) | `Profits.ASecondSplitOfOneDayIsNoticed` |
 | Plain writes that race | `ClosedConnection.SoDoThoseThatAreCloserThanTheServersClocks`, `ClosedConnection.NorOneOfAnOlderConnectionThatAlsoClosesAtOnce` |
 | Silent loss beyond the last listener | `test_no_write_is_acknowledged_that_is_lost_beyond_the_last_relay` |
 | A busy channel holds others behind | `Channels.NorDoesThatOfOneWhichAnotherReadTouches` |
