@@ -287,6 +287,9 @@ def main() -> int:
                 print(json.dumps({**counts, "acknowledged": len(feed.acknowledged)}))
                 for log in folder.glob("*.log"):
                     shutil.copy(log, arguments.out)
+                for server in feed.servers:
+                    for log in server.data.glob("log/etcd.log"):
+                        shutil.copy(log, arguments.out / f"{server.name}-etcd.log")
     return 1 if counts["lost"] else 0
 
 

@@ -20,16 +20,14 @@ from rig.programs import run, wait_until
 from rig.sites import Sites, joined_sites
 
 
-class SiteFeed:
+class WrittenFeed:
     """Each write lists a key of its own, so no later one can hide its loss."""
 
-    def __init__(self, sites: Sites, feed: Feed, writes_per_s: float) -> None:
-        self.sites, self.feed, self.servers = sites, feed, feed.servers
+    def __init__(self, feed: Feed, writes_per_s: float) -> None:
+        self.feed, self.servers = feed, feed.servers
         self.acknowledged: list[tuple[float, int]] = []
-        self.newcomers: list[Server] = []
         self.ended = threading.Event()
         self._pause = 1 / writes_per_s
-        self._ports = itertools.count(8000, 10)
         self._numbers = itertools.count()
 
     def write_at(self, server: Server) -> None:
@@ -73,6 +71,14 @@ class SiteFeed:
         keys = [f"probe:{number}" for _, number in self.acknowledged[first:]]
         client = server.redis()
         return len(keys) - sum(int(client.exists(*keys[at : at + 500])) for at in range(0, len(keys), 500))
+
+
+class SiteFeed(WrittenFeed):
+    def __init__(self, sites: Sites, feed: Feed, writes_per_s: float) -> None:
+        super().__init__(feed, writes_per_s)
+        self.sites = sites
+        self.newcomers: list[Server] = []
+        self._ports = itertools.count(8000, 10)
 
     def site_of(self, server: Server) -> list[Server]:
         site = self.sites.site_of

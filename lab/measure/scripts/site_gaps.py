@@ -84,9 +84,47 @@ def remove_and_add(feed: SiteFeed, server: Server) -> None:
     place(feed, "add", server)
 
 
+def crash_another(feed: SiteFeed, server: Server) -> None:
+    """It stays off for 10 s, so a longer gap means that the feed waited for it."""
+    others = [other for other in feed.servers if other.name != server.name]
+    victim = next((other for other in others if other.status().get("role") == "broadcaster"), others[0])
+    victim.kill()
+    time.sleep(10)
+    feed.sites.start(victim)
+
+
+def crash_before_move(feed: SiteFeed, server: Server) -> None:
+    command, bundle = feed.placing("move", server)
+    kestrel(*command)
+    crash_another(feed, server)
+    feed.succeed(server, Server(bundle))
+
+
+def crash_amid_move(feed: SiteFeed, server: Server) -> None:
+    """The new machine has just taken the old one's place, and has yet to vote."""
+    command, bundle = feed.placing("move", server)
+    kestrel(*command)
+    new = Server(bundle)
+    wait_until(lambda: feed.has_moved(new), "the move")
+    crash_another(feed, server)
+    feed.succeed(server, new)
+
+
+def crash_amid_remove_and_add(feed: SiteFeed, server: Server) -> None:
+    kestrel("server", "remove", server.name, f"--config={server.config}")
+    crash_another(feed, server)
+    others = [other for other in feed.servers if other is not server]
+    wait_until(lambda: all(other.status().get("healthy") for other in others), "its return")
+    place(feed, "add", server)
+    feed.sites.start(feed.servers[-1])
+    crash_another(feed, server)
+
+
 Event = Callable[[SiteFeed, Server], None]
 FAULTS: list[Event] = [kill, cut_off, cut_off_site, lose_site, lose_site_then_crash, crash_all]
-EVENTS = {event.__name__: event for event in [no_fault, *FAULTS, restart, move, remove_and_add]}
+CHANGES: list[Event] = [restart, move, remove_and_add]
+CHANGES += [crash_before_move, crash_amid_move, crash_amid_remove_and_add]
+EVENTS = {event.__name__: event for event in [no_fault, *FAULTS, *CHANGES]}
 
 
 def leader_of(feed: SiteFeed) -> Server:
