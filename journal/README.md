@@ -175,6 +175,7 @@ Start with [the job and the baseline](job-and-baseline.md), then [the flat disks
 | [checker](checker.md) | Judge a recording with a model that shares no code. An answer costs 0.5 KB to record. | |
 | [simulation](simulation.md) | Run the shipped cores under seeded faults. It found a wrong value, a step back and starved reads. | Its stand-in servers, by server-core |
 | [checkers-restored](checkers-restored.md) | Judge by what a terminal could have had, without knowing the erasure codes. The cycle of `sealed` is judged again, and the seeds meet a wrong answer that they had been too small for. | |
+| [failures-of-0.7.0](failures-of-0.7.0.md) | A thousand random faults with reboots lose no write. It also has the gaps beside moves, bad links and slow disks. | |
 | [fault-runs](fault-runs.md) | Make faults on real processes. They found breaches of P1 and P5. | |
 | [planted-bugs](planted-bugs.md) | Plant one bug for each defence. Before that, 7 of 16 bugs passed the unit tests and the simulation. | |
 | [test-suite](test-suite.md) | Overlap the test stages and give the fuzzers their own build. A sanitized test takes half the time. Run whole, 12 planted bugs had come to survive. | Its schedule, by ci-stages |

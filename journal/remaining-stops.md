@@ -2,6 +2,7 @@
 
 **Problem.** The known issues listed over twenty ways in which the feed stops, and did not say which of them a program could avoid. This entry gives each a verdict.
 [A second reading](#a-second-reading-of-the-proofs) upheld only two of its eight proofs outright, so all that are not cured stay known issues.
+Where a proof fell, or covers only a part of its stop, the rest is [listed with what was tried](#left-though-they-could-be-cured). The stops of reads and programs are no part of this entry.
 
 ## Cured
 
@@ -12,6 +13,7 @@
 | A distant site that was off at a start | `round_trip_ms` | A distance that is kept on disk misses a site that has yet to be added. |
 | A dead relay after a restart | Servers keep and share the channels that each relay leaves out, and excuse it only from those on which all agree. | A list in the settings would have to follow each relay's own options. A relay that gains a channel and never answers again is not known to need it, with or without a restart. |
 | A log that is copied through a slow link | The seeder uses its own copy if that is as good, or else one on a quick link. | |
+| An early SIGHUP ends the packaged service's server | [The service blocks it first](bugs/sighup-while-loading.md). | A server that is started by hand still ends, as the proof below has it. |
 | A joiner that waits 90 s for a replaced log | It gives up once its sponsor writes in another generation. | |
 
 The status also changed. The feed is unhealthy while any batch has been refused within 3.5 s, which is longer than a batch waits to be refused. The tally of 5 to 10 s would have held up every rolling restart.
@@ -36,6 +38,11 @@ Each assumes that a rebooted server's disk may be an old copy, as P6 allows.
 
 | Stop | What was tried, and what would cure it |
 |---|---|
+| One of three has lost its vote, or has begun to join after a restart or a move, and a second fails. So do two more of five. | It is [a trade](memory.md#the-trade) against a stop at each reboot. Both rules that would avoid the two together fail in the model. |
+| One of three is off and no voter, and both others reboot. | Going on fails in the model (`SPARE_RESTARTED`), since one of the two may have gone on with the third on an operator's word. No second reader has checked that as a proof. |
+| After a reboot of all, three wait beside the empty disk of one of two voters. Five wait beside an empty disk and a server that is off or has an old copy. | Going on unasked loses a write in the model once one more disk is old (`TRUST_LAST_VOTER`, `TRUST_THREE`). Where that is beyond P6, the wait is a caution that we chose to keep. |
+| A seed is cut short by a reboot, or a rebooted server's seed by a crash, while a server is silent. | Ignoring the later promise fails in the model (`VOTER_PROMISED`). The second reading expects a narrower rule to pass, and none was tried. |
+| Two survivors that have both rebooted wait. | Nothing was tried. |
 | The seeder itself is lost during a seed, with no other silent server back. | It was reasoned through for [the memory](memory.md#options). The cure would stop a rebooted server from joining a seed, which is as rare. |
 | Three wait beside two old copies and a current disk. Three that grow to five wait after a crash and a reboot. Four become three just as all crash. | Nothing was tried beyond the memory. The rule does without no voter that the list no longer names. |
 | A survivor that has only crashed waits, and `reunite` takes a start. | Nothing was tried. It needs a list of one or two servers, and the models and `SavingRule` assume three. |
@@ -48,6 +55,8 @@ Each assumes that a rebooted server's disk may be an old copy, as P6 allows.
 | A write ends with no outcome just after the broadcaster is lost. | Nothing was tried. Its server could cancel the ticket through the log. |
 | `draft` takes names for steady. | Nothing was tried. |
 | A server on an empty disk has no models. | Models are saved for a restart. Fetching them with the checkpoint was not tried. |
+| Distant sites take about half a million updates a second. | [A wider window of waiting writes, with the publishers spread,](three-sites.md) raised it from 460,000 to 554,000, in one run each. It needs several entries in flight, which was not built. |
+| A starved machine answers almost nothing, and servers at 25 times their load air few pages or hand over. | [Cheaper models and pages, and fewer handovers,](overload.md) were built, and bear a smaller overload. Nothing was tried for a machine that other programs starve. |
 | One huge batch or list of seats holds up the air. | [Long blocks are broken up](bugs/large-batch-silences-a-slow-channel.md), and [a batch that the log cannot commit in time is refused](bugs/083-large-batch-on-slow-disks.md). A limit by the time to apply was not tried. |
 
 ## A second reading of the proofs
