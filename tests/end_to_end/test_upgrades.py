@@ -150,6 +150,23 @@ def test_nothing_is_installed_where_another_user_could_replace_it(make_feed, tmp
     assert "another user" not in complaint(releases)
 
 
+def test_no_release_runs_that_another_user_could_have_written(tmp_path):
+    releases, number = tmp_path / "releases", later_release(1)
+    (releases / number).mkdir(parents=True)
+    (releases / number / "kestrel").write_text("#!/bin/sh\necho launched\n")
+    (releases / "current").symlink_to(number)
+    for path in releases, releases / number, releases / number / "kestrel":
+        path.chmod(0o755)
+
+    def read():
+        return kestrel("read", "--help", env=os.environ | {"KESTREL_RELEASES": str(releases)})
+
+    assert read().stdout == "launched\n"
+    releases.chmod(0o777)
+    done = read()
+    assert "launched" not in done.stdout and "can be changed by another user" in done.stderr
+
+
 def test_a_daemon_spans_the_day_on_which_the_air_changes(make_feed, tmp_path):
     """Only a line can change the format here. So the later release has a second one, which undoes that."""
     feed = make_feed(rate=8_000_000)

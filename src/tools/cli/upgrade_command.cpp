@@ -1,7 +1,6 @@
 // `kestrel upgrade`: installs the releases that the daemon has received, or says what an upgrade by hand
 // takes.
 #include <spdlog/spdlog.h>
-#include <sys/stat.h>
 
 #include "base/config/terminal_config.h"
 #include "base/os/clock.h"
@@ -19,23 +18,6 @@ constexpr Duration kBetweenLooksAtAir = std::chrono::seconds(1);
 /// Any stray packet in a fade looks like another air, so a changeover that fails is tried ever more seldom.
 constexpr Duration kFirstChangeoverPause = std::chrono::seconds(15);
 constexpr Duration kLongestChangeoverPause = std::chrono::minutes(15);
-
-/// Whoever can write there decides what the daemon's user runs, and so does whoever can replace a folder
-/// above it. In a sticky folder, nobody can replace what is another's.
-void require_own(const std::filesystem::path& path) {
-  for (std::filesystem::path place : {absolute(path), weakly_canonical(absolute(path))}) {
-    for (; place.has_relative_path(); place = place.parent_path()) {
-      struct stat status {};
-      if (stat(place.c_str(), &status) != 0) continue;
-      std::error_code missing;
-      const bool is_above = !equivalent(place, path, missing);
-      const bool is_open =
-          (status.st_mode & (S_IWGRP | S_IWOTH)) != 0 && !(is_above && (status.st_mode & S_ISVTX) != 0);
-      if (is_open || (status.st_uid != 0 && status.st_uid != geteuid()))
-        throw InputError(place.string() + " can be changed by another user, so nothing is installed");
-    }
-  }
-}
 
 int report_outcome(const upgrades::Outcome& outcome) {
   const bool went_back = outcome.kind == upgrades::Outcome::Kind::kWentBack;
@@ -84,9 +66,8 @@ struct Upgrade {
 
   [[nodiscard]] upgrades::Outcome take_step(decltype(step) chosen, const config::TerminalConfig& config,
                                             upgrades::Service& service) const {
-    require_own(terminal_file);
-    require_own(releases);
-    upgrades::Installer installer(upgrades::ReleaseFolder(absolute(releases)),
+    upgrades::guarded_path(terminal_file);
+    upgrades::Installer installer(upgrades::ReleaseFolder(upgrades::guarded_path(releases)),
                                   inbox::files_folder(state_folder), {config.feed, config.root_key}, service);
     return (installer.*chosen)();
   }

@@ -30,6 +30,21 @@ void write_with_mode(const std::filesystem::path& path, ByteView bytes, mode_t m
 
 }  // namespace
 
+std::filesystem::path guarded_path(const std::filesystem::path& path) {
+  std::filesystem::path plain = weakly_canonical(absolute(path));
+  for (std::filesystem::path place = plain; place.has_relative_path(); place = place.parent_path()) {
+    struct stat status {};
+    if (lstat(place.c_str(), &status) != 0) continue;
+    // In a sticky folder, nobody can replace what is another's.
+    const bool keeps_ours = place != plain && (status.st_mode & S_ISVTX) != 0;
+    const bool is_open = (status.st_mode & (S_IWGRP | S_IWOTH)) != 0 && !keeps_ours;
+    if (is_open || (status.st_uid != 0 && status.st_uid != geteuid()))
+      throw std::system_error(EPERM, std::generic_category(),
+                              place.string() + " can be changed by another user");
+  }
+  return plain;
+}
+
 std::filesystem::path ReleaseFolder::program_of(files::ReleaseNumber number) const {
   return path_ / number.text() / "kestrel";
 }

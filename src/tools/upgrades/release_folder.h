@@ -9,6 +9,10 @@ namespace kestrel::upgrades {
 
 inline constexpr const char* kUsualReleases = "/var/lib/kestrel-releases";
 
+/// The path without its links. Whoever can write there, or replace a folder above it, decides what the
+/// daemon's user runs. So this throws std::system_error if anybody but root and this user can.
+std::filesystem::path guarded_path(const std::filesystem::path& path);
+
 /// Only its owner writes there. The running program stands for the release that the site installed by hand.
 class ReleaseFolder {
  public:
