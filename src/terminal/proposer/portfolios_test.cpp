@@ -227,6 +227,32 @@ TEST(Portfolios, AChoiceThatAnotherHadOverruledIsNotShared) {
   }
 }
 
+TEST(Portfolios, AWordThatStandsOnlyOnShortsIsAskedAboutOnceAtItsFirstLong) {
+  Desk desk = named_desk();
+  const std::string start = "Instr,Pos,Dir,Book / AAA,100,Long,Own / ";
+  ASSERT_EQ(desk.confirm(
+                start + "BBB,5,Short,Lent",
+                {{"Dir:Short", "minus"}, {"Book", "listed"}, {"Book:Own", "count"}, {"Book:Lent", "count"}}),
+            "900 USD");
+  for (const char* name : {"book", "another"}) {
+    desk.file.portfolio = name;
+    EXPECT_EQ(desk.value(start + "KO,1,Short,Lent"), "940 USD");
+    EXPECT_THAT(desk.value(start + "KO,1,Long,Lent"), HasSubstr("unconfirmed"));
+  }
+  EXPECT_EQ(desk.confirm(start + "KO,1,Long,Lent", {{"Book:Lent", "count"}}), "1060 USD");
+  desk.file.portfolio = "a third";
+  EXPECT_EQ(desk.value(start + "T,1,Long,Lent"), "1020 USD");
+}
+
+TEST(Portfolios, OneSwitchesOffNoCheckOfTheStandardFormatForTheRest) {
+  Desk desk = named_desk();
+  ASSERT_EQ(desk.confirm("Symbol,Quantity,Price / AAPL,1,30", {{"Price", "free"}}), "200 USD");
+  desk.file.portfolio = "another";
+  EXPECT_EQ(desk.value("Symbol,Quantity,Price / IBM,1,100"), "100 USD");
+  desk.value("Symbol,Quantity,Price / IBM,1,1000 / T,1,20");
+  EXPECT_TRUE(desk.last.partial());
+}
+
 TEST(Portfolios, TheTitleOfAnEmptySectionIsAskedAboutAtItsFirstShare) {
   for (const char* later_name : {"book", "another"}) {
     for (const std::string subtitle : {"", "Shares / "}) {
@@ -245,6 +271,19 @@ TEST(Portfolios, TheTitleOfAnEmptySectionIsAskedAboutAtItsFirstShare) {
       EXPECT_EQ(desk.value(start + "BBB,5 / " + end), "200 USD");
     }
   }
+}
+
+TEST(Portfolios, TheTitleOfAnEmptySectionIsAskedAboutAtItsFirstSubtitle) {
+  Desk desk = named_desk();
+  const std::string end = "Bought / Shares / AAA,10";
+  ASSERT_EQ(
+      desk.confirm("Instr,Pos / Sold / " + end, {{"line 2", "skip"}, {"line 3", "skip"}, {"line 4", "skip"}}),
+      "100 USD");
+  desk.file.portfolio = "another";
+  const std::string later = "Instr,Pos / Sold / Shares / BBB,4 / " + end;
+  EXPECT_EQ(desk.confirm(later), "'line 2' is still open");
+  ASSERT_EQ(desk.confirm(later, {{"line 2", "skip"}}), "180 USD");
+  EXPECT_EQ(desk.value(later + "0"), "1080 USD");
 }
 
 TEST(Portfolios, OneGivesTheStandardHeadersNoOtherMeaningForTheRest) {

@@ -118,6 +118,21 @@ bool shows_count(const Layout& layout, const RowReading& use) {
   return is_plain_long(layout, use) && use.effect == Effect::kCount && use.factor > 0;
 }
 
+/// How a layout lists a value among the untried.
+std::string trial_of(const Column& column, const std::string& value) {
+  return folded("<value> " + value_subject(column, value));
+}
+
+void ask_again(Layout& layout, Column& column, const std::set<std::string>& values,
+               const std::string& portfolio) {
+  for (const std::string& value : values) {
+    column.values.erase(value);
+    column.only_on.erase(value);
+    layout.untried.erase(trial_of(column, value));
+    layout.asks[value_subject(column, value)].insert(portfolio);
+  }
+}
+
 /// A choice that makes cash or a total of its rows is about those rows, and so is one on a word that no
 /// security has. To count a word says nothing of positive quantities until it has been shown on one.
 void bind_values(Layout& layout, const Layout& base, const Sheet& sheet, const Reading& reading,
@@ -134,6 +149,7 @@ void bind_values(Layout& layout, const Layout& base, const Sheet& sheet, const R
     std::set<std::string> wordings;
     std::set<std::string> unless_positive = {kNotPositive};
     bool has_security = false;
+    bool has_long = false;
     bool shows_count = false;
   };
   std::map<std::string, Shown> values;
@@ -144,16 +160,20 @@ void bind_values(Layout& layout, const Layout& base, const Sheet& sheet, const R
     shown.wordings.insert(wording);
     if (use.quantity && use.quantity->positive()) shown.unless_positive.insert(wording);
     shown.has_security = shown.has_security || is_security(layout, use);
+    shown.has_long = shown.has_long || is_plain_long(layout, use);
     shown.shows_count = shown.shows_count || shows_count(layout, use);
   };
   for_each_value(layout, sheet, table, number, note);
   for (auto& [value, shown] : values) {
     const Rule& rule = chosen.at(value);
     column.only_on.erase(value);
+    layout.untried.erase(trial_of(column, value));
     if (rule.is_cash() || rule.effect == Effect::kTotal || !shown.has_security) {
       column.only_on[value] = std::move(shown.wordings);
-    } else if (rule.effect == Effect::kCount && !shown.shows_count) {
+    } else if (rule.effect == Effect::kCount && !shown.has_long) {
       column.only_on[value] = std::move(shown.unless_positive);
+    } else if (rule.effect == Effect::kCount && !shown.shows_count) {
+      layout.untried.insert(trial_of(column, value));
     }
   }
 }
@@ -225,7 +245,7 @@ void note_untried_titles(Layout& layout, const Layout& base, const Reading& read
     const auto [trial, trial_in_place] = trials_of(use, rule, below);
     if (below.tries(rule)) {
       tried.insert({trial, trial_in_place});
-    } else if (below.has_rows && !had_rule(base, use, rule)) {
+    } else if (below.has_rows && (!had_rule(base, use, rule) || base.untried.contains(trial))) {
       // Of several lines above the header, a later file may have only some.
       const bool is_preamble = !use.place.table && reading.rows[index + 1].is_title;
       if (!below.shows(rule) || !is_preamble) layout.untried.insert(trial);
@@ -357,13 +377,30 @@ void drop_outgrown_values(Layout& layout, const Sheet& sheet, const std::string&
           outgrown.insert(value);
       };
       for_each_value(layout, sheet, table, number, note);
-      for (const std::string& value : outgrown) {
-        column.values.erase(value);
-        column.only_on.erase(value);
-        layout.asks[value_subject(column, value)].insert(portfolio);
-      }
+      ask_again(layout, column, outgrown, portfolio);
     }
   }
+}
+
+bool drop_values_on_trial(Layout& layout, const Sheet& sheet, const Reading& reading) {
+  const std::size_t before = layout.untried.size();
+  for (std::size_t table = 0; table < layout.tables.size(); ++table) {
+    for (std::size_t number = 0; number < layout.tables[table].columns.size(); ++number) {
+      Column& column = layout.tables[table].columns[number];
+      std::set<std::string> untried;
+      for (const auto& [value, rule] : column.values) {
+        if (layout.untried.contains(trial_of(column, value))) untried.insert(value);
+      }
+      if (untried.empty()) continue;
+      std::set<std::string> on_trial;
+      const auto note = [&](const std::string& value, std::size_t index, const std::string& /*wording*/) {
+        if (untried.contains(value) && shows_count(layout, reading.rows[index])) on_trial.insert(value);
+      };
+      for_each_value(layout, sheet, table, number, note);
+      ask_again(layout, column, on_trial, reading.portfolio);
+    }
+  }
+  return layout.untried.size() != before;
 }
 
 void tell_of_outgrown_choices(const Layout& layout, const Sheet& sheet, Reading& reading) {
@@ -374,8 +411,12 @@ void tell_of_outgrown_choices(const Layout& layout, const Sheet& sheet, Reading&
         {News::Kind::kMissingLine, 0, "The short in " + in_quotes(symbol) + " is closed."});
   if (layout.untried.empty()) return;
   for_each_title(layout, reading, [&](std::size_t index, const Rule& rule, const Section& below) {
-    const auto is_untried = [&](const std::string& trial) { return layout.untried.contains(trial); };
-    if (below.tries(rule) && std::ranges::any_of(trials_of(reading.rows[index], rule, below), is_untried))
+    const auto [trial, trial_in_place] = trials_of(reading.rows[index], rule, below);
+    const bool is_untried = layout.untried.contains(trial);
+    const bool is_in_place = layout.untried.contains(trial_in_place);
+    // Another title than before may be the subtitle of its first rows.
+    if (below.tries(rule) ? is_untried || is_in_place
+                          : below.may_be_empty(rule) && is_untried && !is_in_place)
       reading.news.push_back(
           {News::Kind::kChangedRow, index,
            fmt::format("Line {}: the choice on this title was made over other kinds of rows.",
@@ -417,8 +458,11 @@ std::optional<Layout> shared_after(const Layout& own, const Layout& earlier) {
       Column& column = table.columns[number];
       if (old == nullptr || old->role != column.role) continue;
       for (const auto& [value, rule] : old->values) {
-        if (column.values.emplace(value, rule).second && old->only_on.contains(value))
+        if (!column.values.emplace(value, rule).second) {
+          others.untried.erase(trial_of(column, value));
+        } else if (old->only_on.contains(value)) {
           column.only_on[value] = old->only_on.at(value);
+        }
       }
     }
   }

@@ -100,6 +100,8 @@ Start saved_start(const HoldingsFile& file, FileReader& reader) {
     start.layout.asks = asks;
     drop_outgrown_values(start.layout, file.sheet, reader.portfolio());
     start.reading = reader.read(start.layout);
+    if (drop_values_on_trial(start.layout, file.sheet, *start.reading))
+      start.reading = reader.read(start.layout);
   }
   if (starts.empty()) return {};
   std::ranges::stable_sort(starts, {}, [](const Start& start) { return start.reading->news.size(); });
@@ -117,18 +119,27 @@ Start saved_start(const HoldingsFile& file, FileReader& reader) {
   return std::move(best);
 }
 
+std::ptrdiff_t doubts_in(const Reading& reading) {
+  return std::ranges::count_if(reading.holdings,
+                               [](const Holding& holding) { return !holding.doubt.empty(); });
+}
+
 /// The standard headers are everybody's, so one portfolio cannot give them another meaning for the rest.
 void hold_against_standard(Start& borrowed, const Layout& standard, FileReader& reader) {
   const bool borrows_mark = borrowed.layout.decimal_mark != 0;
   if (borrowed.layout.tables == standard.tables && !borrows_mark) return;
   const std::shared_ptr<const Reading> reading = reader.read(standard);
-  if (borrows_mark && std::ranges::count(reading->news, News::Kind::kDecimalMark, &News::kind) > 0) {
+  const auto is_of_mark = [](const News& news) { return news.kind == News::Kind::kDecimalMark; };
+  if (!std::ranges::all_of(reading->news, is_of_mark)) return;  // Only its header is standard.
+  if (borrows_mark && !reading->news.empty()) {
     borrowed.layout.decimal_mark = 0;
     borrowed.reading = reader.read(borrowed.layout);
     borrowed.news.emplace_back("The decimal mark was chosen for another portfolio.");
-  } else if (reading->news.empty() && !std::ranges::equal(reading->holdings, borrowed.reading->holdings, {},
-                                                          &Holding::quantity, &Holding::quantity)) {
+  } else if (!std::ranges::equal(reading->holdings, borrowed.reading->holdings, {}, &Holding::quantity,
+                                 &Holding::quantity)) {
     borrowed.news.emplace_back("The standard format reads this file otherwise.");
+  } else if (doubts_in(*reading) > doubts_in(*borrowed.reading)) {
+    borrowed.news.emplace_back("A row fails a check of the standard format, which the layout leaves out.");
   }
   if (!borrowed.news.empty()) borrowed.basis = Basis::kUnconfirmed;
 }
@@ -153,11 +164,6 @@ Start start_for(const HoldingsFile& file, FileReader& reader) {
   // What is confirmed from here replaces the saved layout, so it must keep what that knew.
   return {Basis::kStandard, "", "", has_saved ? std::move(saved.layout) : std::move(*standard),
           std::move(reading)};
-}
-
-std::ptrdiff_t doubts_in(const Reading& reading) {
-  return std::ranges::count_if(reading.holdings,
-                               [](const Holding& holding) { return !holding.doubt.empty(); });
 }
 
 bool is_odd(const RowReading& use, const Reading& reading, const Market& market) {
