@@ -89,7 +89,7 @@ Before the release, a model tester found three more ways in which one confirmati
 The first try asked too much, and two older tests failed. So a subtitle below `minus below` still counts as shown. And a line above the header that stands just above another is asked about only if holdings come between the two, since a later file may simply lack the second.
 A second model tester found that this asked at every new short about a word that stands only on shorts. So such a word is now untried, like a title, and is asked about at the first row that counts as a long.
 That tester also filled an empty section below a subtitle, and switched off the standard format's checks for everybody with `Price=free`. Both now ask. With truthful answers it found no wrong total in 1,950 generated files.
-A mistaken `minus`, or a mistaken role, that changes nothing in its own file is still shared. To notice that would take a further reading of the file for each choice, and was not built.
+So does a word's `minus` whose rows were skipped or negated by another choice. A mistaken role on a column of zeros is still shared, since roles are what a layout is.
 A file in the standard format is asked for its own portfolio's decimal mark. With no name it is thus asked at every file whose figures all fit either mark. We preferred that to a total that is a thousand times too large.
 
 ## A key that is another record's ticker

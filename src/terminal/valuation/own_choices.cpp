@@ -118,6 +118,12 @@ bool shows_count(const Layout& layout, const RowReading& use) {
   return is_plain_long(layout, use) && use.effect == Effect::kCount && use.factor > 0;
 }
 
+/// Whether the row's sign hangs on this sign of one of its words.
+bool shows_sign(const Layout& layout, const RowReading& use, const Rule& sign) {
+  if (sign.effect == Effect::kCount) return shows_count(layout, use);
+  return is_plain_long(layout, use) && use.effect == Effect::kMinus && use.factor > 0 && use.minuses == 1;
+}
+
 /// How a layout lists a value among the untried.
 std::string trial_of(const Column& column, const std::string& value) {
   return folded("<value> " + value_subject(column, value));
@@ -150,7 +156,7 @@ void bind_values(Layout& layout, const Layout& base, const Sheet& sheet, const R
     std::set<std::string> unless_positive = {kNotPositive};
     bool has_security = false;
     bool has_long = false;
-    bool shows_count = false;
+    bool shows_sign = false;
   };
   std::map<std::string, Shown> values;
   const auto note = [&](const std::string& value, std::size_t index, const std::string& wording) {
@@ -161,7 +167,7 @@ void bind_values(Layout& layout, const Layout& base, const Sheet& sheet, const R
     if (use.quantity && use.quantity->positive()) shown.unless_positive.insert(wording);
     shown.has_security = shown.has_security || is_security(layout, use);
     shown.has_long = shown.has_long || is_plain_long(layout, use);
-    shown.shows_count = shown.shows_count || shows_count(layout, use);
+    shown.shows_sign = shown.shows_sign || shows_sign(layout, use, chosen.at(value));
   };
   for_each_value(layout, sheet, table, number, note);
   for (auto& [value, shown] : values) {
@@ -172,7 +178,7 @@ void bind_values(Layout& layout, const Layout& base, const Sheet& sheet, const R
       column.only_on[value] = std::move(shown.wordings);
     } else if (rule.effect == Effect::kCount && !shown.has_long) {
       column.only_on[value] = std::move(shown.unless_positive);
-    } else if (rule.effect == Effect::kCount && !shown.shows_count) {
+    } else if (is_sign(rule) && shown.has_long && !shown.shows_sign) {
       layout.untried.insert(trial_of(column, value));
     }
   }
@@ -394,7 +400,8 @@ bool drop_values_on_trial(Layout& layout, const Sheet& sheet, const Reading& rea
       if (untried.empty()) continue;
       std::set<std::string> on_trial;
       const auto note = [&](const std::string& value, std::size_t index, const std::string& /*wording*/) {
-        if (untried.contains(value) && shows_count(layout, reading.rows[index])) on_trial.insert(value);
+        if (untried.contains(value) && shows_sign(layout, reading.rows[index], column.values.at(value)))
+          on_trial.insert(value);
       };
       for_each_value(layout, sheet, table, number, note);
       ask_again(layout, column, on_trial, reading.portfolio);

@@ -27,8 +27,8 @@ void disown_choices(Layout& layout);
 /// Forgets the choice on each value that is now on another row than those for which it was made, so
 /// that the portfolio is asked again.
 void drop_outgrown_values(Layout& layout, const Sheet& sheet, const std::string& portfolio);
-/// The same for each value that was counted only on rows which other choices skipped or negated, and that now
-/// stands on a long. Gives whether there was any.
+/// The same for each value whose sign was chosen only on rows that other choices skipped or negated, and that
+/// now decides a row's. Gives whether there was any.
 bool drop_values_on_trial(Layout& layout, const Sheet& sheet, const Reading& reading);
 
 /// Tells of each short that was chosen on a row and has left the file, and of each title whose choice now

@@ -27,7 +27,7 @@ struct Verdict {
   Effect effect = Effect::kCount;
   std::string currency;
   Amount factor = Amount(Decimal{1, 0});
-  bool is_minus = false;
+  int minuses = 0;
   bool has_factor = false;
   bool has_two_factors = false;    ///< They may be one multiplier that was given twice.
   bool has_listed_factor = false;  ///< It may be one of prices, and not meant for cash.
@@ -39,7 +39,7 @@ struct Verdict {
 
   /// The first rule that makes the row something other than a holding decides. Signs and factors add to it.
   void apply(const Rule& rule) {
-    is_minus = is_minus || rule.effect == Effect::kMinus || rule.effect == Effect::kOwed;
+    minuses += rule.effect == Effect::kMinus || rule.effect == Effect::kOwed ? 1 : 0;
     if (rule.effect == Effect::kTimes) {
       has_factor = true;
       factor *= Amount::parse(rule.argument).value_or(Amount());
@@ -471,8 +471,9 @@ class Reader {
     holding.quantity = quantity.value_or(Amount());
     holding.quantity *= verdict.factor;
     use.factor = verdict.factor.approximate();
-    if (verdict.is_minus && holding.quantity.positive()) holding.quantity = -holding.quantity;
-    if (verdict.is_minus && !use.is_exempt && has_quantities_of_both_signs())
+    use.minuses = verdict.minuses;
+    if (verdict.minuses > 0 && holding.quantity.positive()) holding.quantity = -holding.quantity;
+    if (verdict.minuses > 0 && !use.is_exempt && has_quantities_of_both_signs())
       holding.doubt = "it is negated, and its quantities have both signs";
     if (use.effect == Effect::kCash) {
       name_cash(holding, verdict.currency);

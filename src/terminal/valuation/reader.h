@@ -31,6 +31,7 @@ struct RowReading {
   std::optional<double> price;
   std::optional<double> value;
   double factor = 1;             ///< That choices of `times` give.
+  int minuses = 0;               ///< How many choices negate it.
   bool has_saved_alias = false;  ///< It is the layout's, and may have been given for an earlier file.
   bool is_exempt = false;        ///< Its owner has seen this very row, and chosen.
   bool is_aliased = false;       ///< So its name and its currency may differ from the feed's.
