@@ -124,12 +124,19 @@ def upgraded(request, tmp_path):
     shutil.rmtree(feed.servers[0].data)
 
 
-@pytest.mark.parametrize("upgraded", RELEASES[4:], ids=lambda release: release.name, indirect=True)
+@pytest.mark.parametrize("upgraded", RELEASES[4:6], ids=lambda release: release.name, indirect=True)
 def test_a_release_with_sources_goes_on_rolling_its_own_keys(upgraded, tmp_path):
     file = file_without(tmp_path, "K0001", "K0002")
     assert "before the upgrade" in load(upgraded, file, "--replace", check=False).stderr
     load(upgraded, file, "--replace", "--overrule", "streams")
     assert marked(upgraded) == ["K0001"]
+
+
+@pytest.mark.parametrize("upgraded", RELEASES[6:], ids=lambda release: release.name, indirect=True)
+def test_a_release_that_recorded_its_streams_rolls_and_keeps_their_prices(upgraded, tmp_path):
+    load(upgraded, file_without(tmp_path, "K0001", "K0002"), "--replace")
+    assert marked(upgraded) == ["K0001"]
+    assert upgraded.redis().hget("K0003", "bid") == "9.75"
 
 
 @pytest.mark.parametrize("upgraded", RELEASES[:4], ids=lambda release: release.name, indirect=True)
