@@ -110,7 +110,7 @@ These stay looser than in 0.6.0.
 | Check or promise | What it no longer demands |
 |---|---|
 | An earlier release's README | It does not run as written, since `create` needs the prices' terms. The test demands a refusal that names `--multiplier`, and then adds the options. The changelog has the step. |
-| Temporary folders of end-to-end tests | They are in memory in all but eight files, so restores, old disks, changes of members and upgrades meet no real sync. |
+| Temporary folders of end-to-end tests | They are in memory in all but eight files, so restores, old disks, changes of members and upgrades meet no real sync. Four such files were tried on the disk, but only 18 of their 96 tests ran in the time, all of `test_membership.py`. None failed, and the 14 that also ran in memory were no slower on the disk. That is too little to move them. |
 | The disk rule's test of a disk from before the last 200 lineages | That server had to join, and must now stop at "two histories". It is the safe side, but needs an operator where P6 says that it catches up. |
 | The test of seats that a fast clock has ended | They returned once the clock was set, and now need `--confirm-returns`. |
 | P3 between programs | Overlapping calls of two programs may return in either order. That was a known issue, and is now an exception in the promise. |
