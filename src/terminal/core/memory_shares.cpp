@@ -15,10 +15,6 @@ constexpr double kHeadroomBytes = 32'000;
 /// So much of the limit lets followers keep up with tapes, however crowded the cache is.
 constexpr double kTapeAllowance = 1.0 / 32;
 
-/// Keys and prices go before the reports if they all fit in this share of the room, so that one channel's
-/// burst evicts no other's. Otherwise a small, busy channel could be left no room to mend its reports.
-constexpr double kMostShareAheadOfReports = 0.5;
-
 struct Claim {
   double bytes = 0;
   double turn_seconds = 1;
@@ -83,12 +79,8 @@ std::vector<std::size_t> share_memory(std::span<const MemoryNeed> all_needs, std
     fixed.push_back({static_cast<double>(need.fixed_bytes) + kHeadroomBytes});
     logs.push_back({static_cast<double>(need.log_bytes)});
   }
-  double left = grant(fixed, static_cast<double>(limit) - allowed, shares);
-  const std::vector<Claim> prices = claims_for_pages(needs, kFirstSection);
-  double price_bytes = 0;
-  for (const Claim& claim : prices) price_bytes += claim.bytes;
-  left = price_bytes <= kMostShareAheadOfReports * left ? grant(logs, grant(prices, left, shares), shares)
-                                                        : grant(prices, grant(logs, left, shares), shares);
+  double left = grant(logs, grant(fixed, static_cast<double>(limit) - allowed, shares), shares);
+  left = grant(claims_for_pages(needs, kFirstSection), left, shares);
   std::vector<Claim> rest = claims_for_pages(needs, kOtherSection);
   // A valuation waits for its last record, so a part of those pages would be of no use to it.
   std::size_t valued = 0;

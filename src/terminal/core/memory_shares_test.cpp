@@ -38,21 +38,6 @@ TEST(MemoryShares, GiveTapesOnlyASmallAllowanceUntilTheOthersFit) {
   EXPECT_GT(share_memory(needs, 200'000'000)[1], 40'000'000);
 }
 
-/// In megabytes, of 40, for a channel with these prices beside a small one whose reports could fill them all.
-double share_beside_burst(std::size_t price_bytes) {
-  const std::array<MemoryNeed, 2> needs{{{.pages = {{{price_bytes, 4s}, {80'000'000, 40s}}}},
-                                         {.pages = {{{1'000'000, 4s}, {}}}, .log_bytes = 39'000'000}}};
-  return static_cast<double>(share_memory(needs, 40'000'000)[0]) / 1e6;
-}
-
-TEST(MemoryShares, KeepOneChannelsPricesThroughAnothersBurst) {
-  EXPECT_NEAR(share_beside_burst(16'000'000), 17, 0.1);
-}
-
-TEST(MemoryShares, GoToReportsBeforePricesThatWouldLeaveThemLittle) {
-  EXPECT_LT(share_beside_burst(40'000'000), 1);
-}
-
 TEST(MemoryShares, HoldEverythingWhenThereIsRoom) {
   EXPECT_GT(shares_of(400)[0], 177);
   EXPECT_GT(shares_of(400)[1], 91);
