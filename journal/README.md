@@ -142,6 +142,7 @@ Start with [the job and the baseline](job-and-baseline.md), then [the flat disks
 | [server-core](server-core.md) | Move the server's decisions into a core without I/O, so that one simulation runs from a batch to an answer. | |
 | [overload](overload.md) | Share and save the models, refuse batches behind a hole at once, and keep the air among equally busy servers. With the flat path, a broadcaster takes 2.5 million updates a second, where it took 1.2. | |
 | [three-sites](three-sites.md) | On separate machines, five servers at three sites lose nothing with a site's power, and take only half of the consolidated feed, since one entry commits at a time. | |
+| [three-regressions](three-regressions.md) | Trace three losses against 0.6.0. Slow updates were idle terminals, needless takeovers come from the bench's starved link, and a burst's reports evict prices, which stays. | |
 | [one-broadcaster](one-broadcaster.md) | Do not deal channels to servers, below about nine million updates a second or 2 Gbit/s. | |
 
 ## Operating

@@ -50,7 +50,7 @@ was lost beyond the noise.
 | New records, p99 in ms | 43, 35, 43 | 34, 48, 39 |
 | Power-on, prices and records, in s | 8.7 and 36.9 | 8.7 and 36.9 |
 
-The shares of memory have not been measured at the consolidated feed's size.
+The shares of memory have not been measured at the consolidated feed's size. At smaller ones, [a burst evicts prices](three-regressions.md#prices-in-the-burst).
 
 ## An independent try
 
