@@ -1,5 +1,7 @@
 #include "terminal/cache/page_cache.h"
 
+#include <climits>
+
 #include "base/record/assert.h"
 #include "terminal/cache/suspicion.h"
 
@@ -176,6 +178,10 @@ void PageCache::set_range(PageNumber page, const KeyRange& range) {
 }
 
 void PageCache::apply(Section section, Version version, const RangeChange& change) {
+  std::vector<bool>& closed = closed_[section];
+  if (change.kind == RangeChange::Kind::kClosed && change.page >= closed.size())
+    closed.resize(change.page + 1);
+  if (change.page < closed.size()) closed[change.page] = change.kind == RangeChange::Kind::kClosed;
   for (GroupSet groups = groups_of(section) & layout_.all_groups(); groups != 0;) {
     const GroupIndex group = take_lowest(groups);
     const std::span cached = tables_[group].overlapping(change.page);
@@ -189,6 +195,14 @@ void PageCache::apply(Section section, Version version, const RangeChange& chang
       set_range(change.page, change.range);
     }
   }
+}
+
+bool PageCache::is_closed(PageNumber page) const {
+  // The first section may have skipped the report that said so.
+  return std::ranges::any_of(kSections, [&](Section section) {
+    return page < closed_[section].size() && closed_[section][page] &&
+           rings_[section].head() == rings_[kFirstSection].head();
+  });
 }
 
 bool PageCache::any_older(std::span<const RecordId> ids, GroupSet groups, Version version) const {
@@ -221,6 +235,7 @@ void PageCache::drop_touched_by(Section section, const ReportRing::Entry& entry)
 }
 
 void PageCache::suspect_before(Section section, Version version) {
+  closed_[section] = std::vector<bool>();
   std::vector<PageNumber> still_good;
   for (GroupSet groups = groups_of(section) & layout_.all_groups(); groups != 0;) {
     const GroupIndex group = take_lowest(groups);
@@ -298,6 +313,7 @@ void PageCache::forget_unused_models() {
 
 std::size_t PageCache::memory_bytes() const {
   std::size_t bytes = arena_.memory_bytes() + key_index_.memory_bytes();
+  for (const std::vector<bool>& closed : closed_) bytes += closed.capacity() / CHAR_BIT;
   for (std::size_t group = 0; group < layout_.group_count(); ++group) bytes += tables_[group].memory_bytes();
   return bytes;
 }

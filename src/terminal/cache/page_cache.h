@@ -57,6 +57,8 @@ class PageCache {
 
   /// Follows a change that the ring's next version makes.
   void apply(Section section, Version version, const RangeChange& change);
+  /// Whether the reports have shown that a page is closed at the first ring's head.
+  [[nodiscard]] bool is_closed(PageNumber page) const;
   /// Whether a page of any of these records, in any of these groups, needs that version's report.
   [[nodiscard]] bool any_older(std::span<const RecordId> ids, GroupSet groups, Version version) const;
   /// Drops the pages that would need a report which is about to leave the ring. Throws FormatError.
@@ -96,6 +98,7 @@ class PageCache {
   PageArena arena_;
   std::vector<PageTable> tables_;  ///< By group.
   KeyIndex key_index_;
+  BySection<std::vector<bool>> closed_;  ///< By page, as each section has told since it last skipped.
 };
 
 }  // namespace kestrel::core
