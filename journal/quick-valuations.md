@@ -45,6 +45,10 @@ We had blamed the file's strings. The largest part was the other section's ring.
 
 The last at 20% loss were last because a report was missing, in the one that was traced. Elsewhere they met a new version, or waited for a core.
 
+One pair of runs of the grid points to gaps too: `brief/steady/loss-20 --valuations --design-loss 0.01 --scale 0.1 --seconds 30 --reads 500 --terminals 2 --snapshots 0`.
+Reads of watched records waited 1.06 s at p99 with no processor time charged, and 1.09 s with it, among 1,219 gaps. It shows nothing of first valuations, which at that scale and loss often never ended.
+Each p99 in the table is about the worst of under a hundred calls, so the rise from 233 may be chance. The two builds were not run alternately.
+
 One run of `interface_runs.py` on `market` followed the last change. These are medians and the worst of 30, or of five, in ms. First reads gained nothing that shows.
 
 | Through the daemon | 1 | 500 | 50,000 |
