@@ -142,6 +142,7 @@ def test_a_copy_beside_an_empty_disk_is_known_by_the_third_servers_log(make_feed
     start_and_await(feed, "s1 and s2 have lost their logs or hold old copies")
 
 
+@pytest.mark.real_time
 @known_fault("a version airs before a majority of the servers remember it")
 def test_a_version_that_has_aired_outlasts_a_copy_from_just_before_it(make_feed, tmp_path):
     """The copied server stalls while its member stores the version, so its memory has less than its disk."""
