@@ -49,8 +49,7 @@ The link's thread now asks for real-time priority, as the sender does. These run
 | Ordinary | 329, 196 | 38, 25 | 17, 12 |
 | Real-time | 0, 0 | 0, 0 | 0, 0 |
 
-Most of the takeovers that were logged there were for silence, since the starved link also delayed the air. The breaches that we saw were versions "missed with no gap", and no answer was wrong.
-In the one that we read, the link itself had lost the version, and the terminal had gaps open around it. We take them for the checker's, and did not prove it.
+Most of the takeovers that were logged there were for silence, since the starved link also delayed the air. No answer was wrong, and [the breaches are the checker's errors](#the-breaches-of-p5).
 
 **That the takeovers at full size had this cause is an inference.** It fits the two on [separate machines](three-sites.md#the-answer), where the uplink's socket lost packets whoever sent.
 The servers are unchanged in this: a queue that all uplinks share and that overflows can still cost a planned handover.
@@ -63,6 +62,39 @@ The servers are unchanged in this: a queue that all uplinks share and that overf
 
 Reading the code showed two more faults, which no run met. A monitor dated its own drops by the start of the round that found them, so those of a slow round were blamed on the uplink.
 And an old packet of a new flow could move that date back. Both are mended. The bench also counted as missed whatever overflowed after its link had stopped, which was over 1,000 packets in runs that had lost none.
+
+## The breaches of P5
+
+The starved runs had 34 findings that a terminal "missed a version and opened no gap": 5 at a quarter of the scale, and the 17 and 12 above. We judged their recordings again, got the same counts,
+and laid each finding beside the tap's record and the terminal's own events. **None shows a terminal that served through a gap.** All come from `Judge::unnoticed_gaps`, for two reasons.
+The rule that looks for answers in an open gap found none.
+
+**In 28, the terminal did open the gap, and the checker credited it to the wrong step.** `LogReader` marks only the first `Readable` after a gap's event as `after_gap`.
+But a terminal of several channels also announces `Readable` when the set of live channels changes, and a mended channel's reports may be held back until the slower channels have theirs.
+So a step that stays below the missed version uses up the mark, and the step that crosses it has none. This is terminal 4 on channel 5, in the run with 12. Times include the link's delay.
+
+| Time, s | Event |
+|---|---|
+| 10.930 | The terminal opens a gap on the channel. |
+| 11.256 | Version 321 arrives. The link has lost 320. |
+| 11.818 | Version 320 arrives, aired again. |
+| 11.821 | The gap closes, repaired. |
+| 11.843 | Version 319 is announced again, and takes the mark. |
+| 12.012 | Version 331 is readable. The checker sees that 320 came long after 321, and no mark. |
+
+In all 28 the gap was open before a later version arrived, or within 46 ms of it. It ended between 2 ms before and 59 ms after the checker's own time for the repair, and was recorded as repaired.
+No answer touched the channel between that arrival and that time. The runs had under 1,000 answers each, so the gaps' times are the stronger evidence.
+
+**In 6, the terminal had the version sooner than the checker thought possible.** `AirRecord::repairable` counts only the sums that aired from `first_seen` on, which is when the tap first heard that version or a later one.
+That assumes a tap that loses nothing. Here the link had lost the report before the tap, so `first_seen` was the next report's time, and the sums just before it were left out.
+In each of the six, a sum of that section had aired 2 to 45 ms before `first_seen`, and the terminal lost neither it nor the frame that vouches for it.
+
+In five of them the tap's own solver rebuilt the version from such a sum, in time for the terminal's step. In the sixth the sum came 5 ms before the block that showed the hole, so the tap had dropped it as needless.
+The terminal opened a gap on that block, and resumed prices 15 ms later. We infer that it read the two in the other order, since sums come on another port than reports. Its record does not say which sums it used.
+
+**The checker is unchanged,** so it can report these again. The second error needs a link that loses packets, which `missed_by_the_link` shows.
+The first needs only several channels and a repair that takes over about 250 ms: in one of the 28, the terminal's own weather had taken the version.
+A mark that simply lasted longer would excuse real misses. The strict mend is to ask, for each missed version, that a gap of its channel and section covered the time until its repair.
 
 ## Prices in the burst
 
