@@ -114,7 +114,7 @@ void CommittedState::take_back() {
   Before before = std::exchange(before_, std::nullopt).value();
   for (const ChannelIndex channel : store().channels()) {
     before.stores[channel].take_back(checkpoint_.store, channel, changes_[channel], for_each_,
-                                     snapshot_[channel].lock().get());
+                                     past_of(channel));
   }
   checkpoint_.loads = std::move(before.loads);
   server_state_.retries = std::move(before.retries);
@@ -144,7 +144,7 @@ void CommittedState::write(const Entry& entry) {
     store.extend_schema(*entry.schema);
   }
   store::share_channels(for_each_, updates_in(entry), store.channels(), [&](ChannelIndex channel) {
-    store.apply(channel, changes_[channel], for_each_, snapshot_[channel].lock().get());
+    store.apply(channel, changes_[channel], for_each_, past_of(channel));
   });
   checkpoint_.loads.apply(entry.loads);
   follow_publishers(checkpoint_.loads.streams, entry, server_state_.silence);
@@ -178,9 +178,16 @@ checkpoint::Snapshot CommittedState::snapshot() {
   return snapshot;
 }
 
+store::PastVersion* CommittedState::past_of(ChannelIndex channel) {
+  // Letting go last orders the reader's looks at the store before our changes. A weak pointer that has
+  // expired does not.
+  if (snapshot_[channel].use_count() == 1) snapshot_[channel].reset();
+  return snapshot_[channel].get();
+}
+
 void CommittedState::part_from_snapshot() {
-  for (const auto& pages : snapshot_) {
-    if (const std::shared_ptr<store::PastVersion> past = pages.lock()) past->part();
+  for (std::shared_ptr<store::PastVersion>& pages : snapshot_) {
+    if (const auto past = std::exchange(pages, nullptr)) past->part();
   }
 }
 

@@ -62,12 +62,14 @@ class CommittedState {
   void stage(const Entry& entry, std::vector<FlatChanges> decoded);
   void write(const Entry& entry);
   void conclude(const Entry& entry);
+  /// Null unless a snapshot is being read.
+  store::PastVersion* past_of(ChannelIndex channel);
   void part_from_snapshot();
 
   checkpoint::Checkpoint checkpoint_;  ///< Kept current, but for its server state.
   ServerState server_state_;
   ForEach for_each_;
-  ByChannel<std::weak_ptr<store::PastVersion>> snapshot_;
+  ByChannel<std::shared_ptr<store::PastVersion>> snapshot_;
   std::vector<FlatChanges> changes_;  ///< Kept for its memory.
   std::optional<Before> before_;
 };
