@@ -165,6 +165,9 @@ def test_no_release_runs_that_another_user_could_have_written(tmp_path):
     releases.chmod(0o777)
     done = read()
     assert "launched" not in done.stdout and "can be changed by another user" in done.stderr
+    (releases / number / "kestrel").rename(tmp_path / "elsewhere")
+    (releases / number / "kestrel").symlink_to(tmp_path / "elsewhere")
+    assert "launched" not in read().stdout
 
 
 def test_a_daemon_spans_the_day_on_which_the_air_changes(make_feed, tmp_path):

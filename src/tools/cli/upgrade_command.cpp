@@ -66,7 +66,6 @@ struct Upgrade {
 
   [[nodiscard]] upgrades::Outcome take_step(decltype(step) chosen, const config::TerminalConfig& config,
                                             upgrades::Service& service) const {
-    upgrades::guarded_path(terminal_file);
     upgrades::Installer installer(upgrades::ReleaseFolder(upgrades::guarded_path(releases)),
                                   inbox::files_folder(state_folder), {config.feed, config.root_key}, service);
     return (installer.*chosen)();
@@ -97,7 +96,9 @@ struct Upgrade {
       return 0;
     }
     os::catch_stop_signals();
-    const config::TerminalConfig config = config::load_terminal_config(terminal_file);
+    // Its folder comes first, or another user's link could choose the root key.
+    upgrades::guarded_path(absolute(terminal_file).parent_path());
+    const config::TerminalConfig config = config::load_terminal_config(upgrades::guarded_path(terminal_file));
     upgrades::DaemonService service({config::HostPort::parse(daemon), config.feed, restart,
                                      from_seconds(patience_seconds), from_seconds(probation_seconds)});
     if (step != nullptr) return report_outcome(take_step(step, config, service));

@@ -18,7 +18,7 @@ constexpr const char* kTrialVariable = "KESTREL_ON_TRIAL";
 /// Returns if that is this program's release. Throws std::system_error.
 void become(const ReleaseFolder& releases, files::ReleaseNumber number) {
   if (number == files::own_release().number) return;
-  std::string program = guarded_path(releases.program_of(number));
+  std::string program = guarded_path(ReleaseFolder(guarded_path(releases.path())).program_of(number));
   std::string words(as_text(os::read_file("/proc/self/cmdline")));
   std::vector<char*> arguments{program.data()};
   for (std::size_t end = words.find('\0'); end + 1 < words.size(); end = words.find('\0', end + 1))
