@@ -116,3 +116,12 @@ These stay looser than in 0.6.0.
 | P3 between programs | Overlapping calls of two programs may return in either order. That was a known issue, and is now an exception in the promise. |
 | A row that was confirmed as a short | It stays one while its quantity is unchanged, where 0.6.0 asked again after any trade. An expected failure shows it. |
 | The planted bug "a page that the cache has changed enters a sum", and the rows' fuzzer | They went with the recall of pages from the cache. The fuzzer drops cached pages where it flipped their bits. A new planted bug and `is_intact` replace them. |
+
+A further model read the changes from 22a01a47 to a6462682, and ran nothing. It found no check of an acknowledged write looser. The supervisors' judge is stricter, and the two rows above and the bench's changes are as strict. These are looser:
+
+- `site_faults.py` ends the old server once a move is made, so it no longer demands that it exit by itself, and it does not lose that machine during the move. The model agreed that the script, and not the product, had failed the first two seeds.
+- With `--reboots`, that script accepts a needless question after any reboot.
+- Two seeds of the random faults passed only when they were run again on less crowded cores. The stalled join is a known issue.
+- The removal of a token now meets only a stream of changes.
+
+It also refused the argument that no program can tell two splits of one day, since a program could refuse a bare day. That is now a known issue.

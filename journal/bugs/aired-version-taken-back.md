@@ -31,6 +31,8 @@ None of these was built.
 | Air a version only once it is saved | It cures it. Every update would air later by the standbys' time to apply it and a round trip, which is 8 to 25 ms between the sites that we measure. The air would also stop whenever only acknowledgements do now, as beside slow standbys, or with two of five left. Reports, pages, replays and beacons would all have to wait. |
 | Send each entry to the standbys' memories beside its commit, air it once both have ended, and seed from the disk and the memory together | It cures it with no further round trip. It is a second replicated log, which doubles the traffic between the servers, and the models would need it first. |
 
+A second model found the two stories sound, and the "only" too strong: with at most one old disk, a version could also air once one more disk than a majority has it. That stops the air whenever one of three servers is off.
+
 **What to do.** Reboot a machine whose disk is put back, or delete its file in `/dev/shm`. The servers then wait for the silent one.
 
 **Tests.** `test_a_version_that_has_aired_outlasts_a_copy_from_just_before_it` plays that story on real servers, as a strict expected failure. It also demands that the acknowledged write is kept.
