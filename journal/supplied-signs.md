@@ -21,6 +21,6 @@ Somebody whose broker writes a loan with no minus answers one question on each d
 
 ## What is left
 
-A second action of one key on one day, dated only by that day, looks like the first. No program can tell: one split of four for one leaves the same record as two of two for one,
+A second action of one key on one day, dated only by that day, looks like the first. No reader of the record can tell: one split of four for one leaves the same record as two of two for one,
 and only in the second case is a quantity that allows for "the split of that day" out of date. So it is a limit in the promises. A publisher that writes each action's time avoids it.
 Binding `KEY@DAY` to the previous close was rejected. A feed need not have one, and it would not help somebody who first asks after both splits.

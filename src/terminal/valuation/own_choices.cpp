@@ -156,6 +156,7 @@ void bind_values(Layout& layout, const Layout& base, const Sheet& sheet, const R
     std::set<std::string> unless_positive = {kNotPositive};
     bool has_security = false;
     bool has_long = false;
+    bool has_two_minuses = false;
     bool shows_sign = false;
   };
   std::map<std::string, Shown> values;
@@ -167,6 +168,7 @@ void bind_values(Layout& layout, const Layout& base, const Sheet& sheet, const R
     if (use.quantity && use.quantity->positive()) shown.unless_positive.insert(wording);
     shown.has_security = shown.has_security || is_security(layout, use);
     shown.has_long = shown.has_long || is_plain_long(layout, use);
+    shown.has_two_minuses = shown.has_two_minuses || use.minuses > 1;
     shown.shows_sign = shown.shows_sign || shows_sign(layout, use, chosen.at(value));
   };
   for_each_value(layout, sheet, table, number, note);
@@ -178,7 +180,7 @@ void bind_values(Layout& layout, const Layout& base, const Sheet& sheet, const R
       column.only_on[value] = std::move(shown.wordings);
     } else if (rule.effect == Effect::kCount && !shown.has_long) {
       column.only_on[value] = std::move(shown.unless_positive);
-    } else if (is_sign(rule) && shown.has_long && !shown.shows_sign) {
+    } else if (is_sign(rule) && (shown.has_long || shown.has_two_minuses) && !shown.shows_sign) {
       layout.untried.insert(trial_of(column, value));
     }
   }
