@@ -857,11 +857,11 @@ A file stays under the first heading if it left anything open, though later work
 
 ## Measurements of earlier releases
 
-These pages were part of the manual of 0.2.0. Their commands and figures describe that release or the one before, as
-each says.
+These pages were part of earlier manuals: the first of 0.6.0's, and the rest of 0.2.0's. Each says which release its commands and figures describe.
 
 | Page | What was measured |
 |---|---|
+| [performance-0.6.0](measured/performance-0.6.0.md) | 0.3.0 to 0.6.0: the grid, real processes, the interfaces, the servers and compression |
 | [performance](measured/performance.md) | 0.2.0 against 0.1.0, large reads, and 1,000 terminals on one machine |
 | [weather](measured/weather.md) | Gaps, fades, steady loss, overload, and the share of the air for old versions |
 | [growth](measured/growth.md) | 0.2 to 20 million records, and 2,000 to 200,000 updates a second |

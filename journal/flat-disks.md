@@ -27,7 +27,7 @@ slow disk, and every first read then waited for most of a slow turn. `wide` answ
 
 ## What it gained, and what stands in the way
 
-[The grid](grid.md#release-030) has all the cells, and [the manual](../docs/performance.md#real-processes) the runs of real processes beside 0.2.0.
+[The grid](grid.md#release-030) has all the cells, and [the manual](measured/performance-0.6.0.md#real-processes) the runs of real processes beside 0.2.0.
 Those include the new codecs, the sliding code and [the later rule for recoding](recoding.md), so they are not this design's gain by itself. With the
 first rule, `wide` at 30,000 updates a second waited about 1 s on real processes where it had waited 20, and its median rose from 0.04 s to between 0.3 and 0.7.
 
