@@ -225,7 +225,7 @@ We did not measure `wide`, or any crowd of 1,000, again. [The runs of `consolida
 - **No new read of whole records on `memo` takes a further turn now, and none was left open.** The median is about 5.5 s quicker than in 0.6.0, and 2 to 3 s slower than at 2ffdb78f.
   Of the slowest tenth, 79 to 100% met the kill, against 41 to 47% of the rest. They spent 1.5 to 1.9 s in gaps, against 1.2 to 1.4 s. Terminals gave up 3, 5 and 8 gaps, against 4, 6 and 7 in 0.6.0.
 - **The slowest pinned reads on `memo` take over 100 s in both builds.** In two runs of each build at least one was still open at the end, which came 80 s after the last read was asked. These runs do not show that those would have ended.
-- **Updates on `memo` become readable 30 ms later than in 0.6.0 at the median,** in all three runs. We did not trace it. The slowest update took 0.67, 0.76 and 2.6 s, against 0.88, 0.70 and 8.3 s.
+- **Updates on `memo` become readable 30 ms later than in 0.6.0 at the median,** in all three runs. [The cause was the bench's idle terminals](three-regressions.md#send-to-readable-on-memo), as we found later. The slowest update took 0.67, 0.76 and 2.6 s, against 0.88, 0.70 and 8.3 s.
   Release 0.6.0 itself took over twice as long as in the runs on 16 cores, and its terminals used little more than half of the processor time. We do not know why. So most of the fall in a terminal's share since those runs is not the product's gain.
 - **New prices on `memo` have a slightly longer tail than in 0.6.0** in each pair of runs, by 1 to 6 ms at the 99%. We did not trace that either.
 - **A valuation takes about half as long as at 2ffdb78f.** Its slowest tenth spent 4 to 17 ms in gaps on average, against under 0.1 ms for the rest, and none met the kill.
@@ -235,6 +235,88 @@ We did not measure `wide`, or any crowd of 1,000, again. [The runs of `consolida
 ### What now stands in the way
 
 - New whole records on `memo` wait for the link. Nine in ten end within 50.6 s, so even the median needs a shorter turn to reach 47 s. The largest group of fields has 54% of the air, parity 13%, reports 12% and repair 5%.
-- Send to readable on `memo` is the clearest loss against 0.6.0, and its cause is unknown. It should be traced first, on 12 cores and on 16.
+- Send to readable on `memo` is the clearest loss against 0.6.0, and has [since been traced](three-regressions.md#send-to-readable-on-memo) to the bench.
 - A valuation's median is 12 to 15 ms, which is still above the target for its 99%.
 - A terminal on `memo` needs up to a tenth less processor time and memory.
+
+## The release
+
+Release 0.6.0 (bfdabda4) and 1108e8b0 took turns on 32 cores, three times each, at full size, with the seeds 91731 to 91733, which nobody had played before. **No run broke a promise.**
+
+    lab/measure/scripts/release_runs.py --seed SEED --lab LAB brief/loss1:4 memo/loss1:4 memo-ragged/loss1:4 registry/loss1:4 wide/loss1:5
+    lab/measure/scripts/release_runs.py --seed SEED --lab LAB wide/crowd:32
+
+Beside the first command ran `valuation_waits.sh` and udpcast on three cores each. The last five had `brief/valued` in the later build's turns, and its `interface_runs.py` in those of 0.6.0.
+So the machine was full, and each cell's 32 terminals competed with its servers. That is harsher than the runs above, and it shows in every wait of milliseconds.
+
+**The third run of 0.7.0 waited 1,909 core seconds for the host,** an eighth of its time. Its other two waited 26 and 102, and those of 0.6.0 waited 12, 47 and 245.
+In that run three cells had takeovers with no fault, two had writes refused, and the answer age's 99% was 1.3 to 11 s, so it counts for no target. We take the host to be the cause, and did not prove it.
+In all other runs nothing was refused, and that age was under 1 s.
+
+Each cell has the three runs in order, in seconds. With fewer than 100 reads in a run, its 99% is its slowest.
+
+| New whole records | Reads | Build | Half | 99% | From power-on, the slowest of 2 to 10 | Snapshots that aborted, of 30 to 38 |
+|---|---|---|---|---|---|---|
+| `wide` | 66, 95, 66 | 0.6.0 | 0.022, 0.025, 0.030 | 0.11, 0.095, 0.096 | 21.9, 21.8, 22.9 | 0, 0, 0 |
+| | | 0.7.0 | 0.020, 0.019, 0.12 | 0.11, 0.067, 25 | 26.0, 26.3, 41.4 | 0, 0, 0 |
+| `registry` | 111, 152, 134 | 0.6.0 | 12.5, 12.7, 18.2 | 15.6, 17.3, 23.2 | 47.2, 48.8, 63.7 | 0, 0, 0 |
+| | | 0.7.0 | 9.6, 6.7, 55 | 12.2, 8.7, 109 | 39.2, 29.3, 135 | 0, 0, 0 |
+| `brief` | 58, 80, 72 | 0.6.0 | 44.6, 45.0, 46.4 | 49.4, 48.7, 50.4 | 62.1, 62.5, 61.9 | 0, 0, 0 |
+| | | 0.7.0 | 44.5, 44.3, 89 | 45.5, 47.7, never | 61.6, 63.5, never | 0, 0, 0 |
+| `memo` | 58, 80, 72 | 0.6.0 | 55.0, 55.2, 55.6 | 61.4, 58.1, 86.7 | 75.7, 75.5, 74.5 | 0, 0, 0 |
+| | | 0.7.0 | 46.5, 46.4, 79 | 49.0, 51.5, never | 65.2, 65.2, 150 | 0, 0, 0 |
+| `memo-ragged` | 58, 80, 72 | 0.6.0 | 64.7, 66.1, 66.8 | 76.3, 73.5, 79.4 | 89.6, never, 153 | 2, 2, 2 |
+| | | 0.7.0 | 58.1, 58.2, never | 69.6, 65.3, never | 79.9, 84.6, 138 | 1, 4, 0 |
+
+A snapshot that was still open at the end counts as not aborted. In the first two runs, a terminal of those cells took 3.8 to 4.4% of a core, against 4.9 to 5.4% in 0.6.0, and peaked at 89 to 98 MB, against 88 to 99.
+
+| Valuations on `brief` | Count | Half | Slowest |
+|---|---|---|---|
+| Through the library | 111, 152, 134 | 0.023, 0.023, 0.085 | 0.14, 0.13, 1.3 |
+| From power-on | 10 each | 15.4, 15.3, 17.1 | 15.5, 15.7, 36.3 |
+| The command, tuned in | 5 each | 0.036, 0.036, 0.114 | 0.041, 0.047, 0.129 |
+| The same in 0.6.0 | 5 each | 43.6, 43.7, 43.4 | 44.1, 44.3, 44.0 |
+
+| 1,000 terminals, through a kill | Build | Whole records: half; 99% | Prices: half; 99% | New versions, 99% | Least idle | Share of a core; MB | Datagrams dropped |
+|---|---|---|---|---|---|---|---|
+| `wide`, about 1,100 and 1,000 reads | 0.6.0 | 0.086, 0.059, 0.14; 1.5, 0.81, 3.7 | 0.025, 0.018, 0.051; 0.96, 0.50, 1.9 | 0.85, 0.87, 0.91 | 5, 10, 5% | 3.2, 2.9, 2.9%; 93, 93, 93 | 1,390, 1,410, 17,400 |
+| | 0.7.0 | 0.030, 0.029, 2.1; 0.25, 0.43, never | 0.0078, 0.0074, 0.27; 0.086, 0.13, 7.4 | 0.93, 0.88, 1.5 | 20, 18, 2% | 2.4, 2.4, 2.6%; 88, 91, 99 | 0, 0, 102,000 |
+| `memo`, 974 and 992 reads, one run | 0.7.0 | **Never** | 0.037; 0.63 | 0.89 | 6% | 2.7%; 96 | 247 |
+
+The tail of `wide` was only 15 s, which is less than a read from power-on needs, so some of those stayed open in every run of both builds. That of `memo` was 75 s.
+udpcast gave no figure: each of its six runs passed our limit of 290 s.
+
+### Every target
+
+| Row | Target | 0.7.0 | Verdict and cause |
+|---|---|---|---|
+| A valuation through the library | 10 ms | 125, 132 | Missed. It computes for about 12 ms, and then queues for a shared core. |
+| The whole command | 50 ms | 41, 47 | Hit, in five commands a run |
+| The same at 20% loss, from power-on at 20%, and after a fade | 50 ms, 20 s, 6 s | | Not measured |
+| From power-on at 1% | 17 s | 15.5, 15.7 | Hit |
+| Snapshots that abort | Under 1% | 0 of 196 on `wide`, `registry` and `memo` | Hit on few samples. `market` was not measured. |
+| Whole records on `wide` | 10 ms | 113, 67 | Missed. Decoding alone takes about 11 ms. |
+| On `registry` | 4.7 s | 12.2, 8.7 | Missed, and not traced. Both builds were far slower than with ten cores. |
+| On `brief` | 45 s | 45.5, 47.7 | Missed narrowly. The median waits for the link. |
+| On `memo` | 47 s | 49.0, 51.5 | Missed, likewise |
+| On `memo-ragged` | 58 s | 69.6, 65.3 | Missed. [Its old values take more air.](declared-link.md#what-is-left) |
+| From power-on, on the first four | 16, 24, 61, 63 s | 26, 39, 64, 65 | Missed. `wide` is 4 s slower than in 0.6.0, which we did not trace. |
+| Prices every 30 s, 10% and 20% loss, bursts, and `sealed` | | | Not measured on real processes |
+| 1,000 of `wide`: whole records, prices, idle | 50 ms, 20 ms, a third | 253 and 433, 86 and 127, a fifth | Missed, by queuing for cores |
+| 1,000 of `memo` | Every read ends | Most do not | Missed. Terminals want about 4% of a core, and get 2.7%. |
+| A terminal's share of a core: fitting, beyond the cache | 1.5%, 2.5% | 2.4% in the crowd, 4% | Missed. The figures include the bench's loss model and recording. |
+| Its peak memory | 80 MB, 85 in a crowd | 89 to 98, 88 to 96 | Missed, with the same addition |
+| New prices beside Redis: 1, 500, 50,000 | 1, 0.5, 0.5 times | 3.5, 1.5, 0.8 | Missed. These reads pass through a daemon and decode pages. |
+| The start of a command | 10 ms | 17 to 18, with a read of one key | Missed, and not traced |
+| A watched read of 50,000 in Python | 1 ms | Medians of 0.69, 0.44, 0.86. The slowest of five took 1.0, 1.3, 40. | Hit at the median only |
+| Send to readable | 22, 40 ms | 28, 78, in one run | Missed. [The wait for a version and the weather](three-regressions.md#send-to-readable-on-memo) set it. |
+| The same in a burst, or beside large batches | 80 ms | | Not measured |
+| Broadcaster lost | 0.7 s | 0.58 to 1.08 at 79a212ec | Hit in five runs of six. Not measured at peak. |
+| `consolidated`, at 7766f197: updates taken | All, at most 2 s behind | All, 5.7 to 8.5 s behind | [Missed.](three-sites.md#what-32-cores-showed) The broadcaster's threads queue for cores. |
+| Its takeovers with no fault | None | 0, 1, 1 | Missed, [probably by the bench's link](three-regressions.md#takeovers-with-no-fault) |
+| Its new prices, and whole records | 0.1 s, 20 s | 1.5 to 3.4, 20 to 25 | Missed. The burst's reports evict prices. |
+| A server's memory | 8 GB | 9.9 to 10.2, in two minutes | Missed |
+| Five servers at three sites | 3 s, and 5 s behind | 0.86 s, and over 100 s behind | [Missed.](three-sites.md#the-answer) One entry is in flight at a time. |
+| Its other rows: the most sustained, time for an update, send to readable, the pages' air, a terminal's cores, a restart | | | Not measured for the release |
+| A majority returns from crashes | 5 s | 4.5 to 4.9 at 79a212ec | Hit |
+| The other rows of failures | | | [Measured only on small feeds](failures-of-0.7.0.md), with some misses |

@@ -26,13 +26,13 @@ def main() -> None:
     parser.add_argument("page", type=Path)
     parser.add_argument("image", type=Path)
     arguments = parser.parse_args()
-    rows = [row for row in table_of(arguments.page) if all(row[column] for column in BARS)]
+    rows = table_of(arguments.page)
     figure = Figure(figsize=(8, 3.6), layout="constrained")
     axes = figure.subplots()
     for place, (column, (label, colour)) in enumerate(BARS.items(), -1):
-        waits = [float(re.findall(r"[\d.]+", row[column])[-1]) for row in rows]
-        places = [index + place / 4 for index in range(len(rows))]
-        axes.bar_label(axes.bar(places, waits, 0.24, label=label, color=colour))
+        cells = {index + place / 4: row[column] for index, row in enumerate(rows) if row.get(column)}
+        if waits := [float(re.findall(r"[\d.]+", cell)[-1]) for cell in cells.values()]:
+            axes.bar_label(axes.bar(list(cells), waits, 0.24, label=label, color=colour))
     axes.set_xticks(range(len(rows)), [f"{row['Market']}\n{row['Compressed']}" for row in rows])
     axes.set_ylabel("Seconds for 500 new whole records")
     axes.margins(y=0.1)
