@@ -44,7 +44,7 @@ CASES = {
     "crowd": Case("", CROWD, CROWD_FIGURES, "--terminals 1000 --seconds 90 --tail-seconds 15"),
     "long-crowd": Case("", CROWD, CROWD_FIGURES, "--terminals 1000 --seconds 90 --tail-seconds 75"),
     "servers": Case(
-        play="--late-share 0 --kill-broadcaster-at 100",
+        play="--late-share 0 --kill-broadcaster-at 93",
         figures="age_ms ack_ms failover_s",
         size="--terminals 2 --seconds 100 --tail-seconds 5",
     ),
