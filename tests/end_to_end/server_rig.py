@@ -34,7 +34,10 @@ def checkpoint_every_second(feed):
 def etcd_of(server):
     """The process id of the server's etcd member."""
     tasks = Path(f"/proc/{server.process.pid}/task").glob("*/children")
-    return int("".join(task.read_text() for task in tasks))
+    children = "".join(task.read_text() for task in tasks).split()
+    # A sanitizer may have started its symbolizer too.
+    (member,) = (child for child in children if "symboliz" not in Path(f"/proc/{child}/comm").read_text())
+    return int(member)
 
 
 def kill_and_await_removal(lagging, other):
