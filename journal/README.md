@@ -202,6 +202,7 @@ Start with [the job and the baseline](job-and-baseline.md), then [the flat disks
 | [planning-ahead](planning-ahead.md) | Write a version into the store before it commits, plan the next on it, and take it back if the commit fails. Let the window of waiting writes span their way between sites. | |
 | [held-back-fixes](held-back-fixes.md) | Hold back the fixes that had not passed CI, and record what failed. They have since come back. | |
 | [changed-tests-0.7.0](changed-tests-0.7.0.md) | A second reader's verdict on each test that changed for 0.7.0. | |
+| [release-checks-0.7.0](release-checks-0.7.0.md) | What was run before 0.7.0 was released, and what did not hold. | |
 | [valuation-bench](valuation-bench.md) | Value portfolios where a workload has rules, and check each total in the model. Charge a sum only with earlier losses. | |
 | [searches](searches.md) | Keep a superset of the matching keys with no index, and check it by ordinary reads. | |
 | [trading-day](trading-day.md) | Let the operator name the normal statuses, and air closed sessions as a second list. | Where that list airs, by features-in-format-4 |

@@ -1,0 +1,93 @@
+# The checks before release 0.7.0
+
+## The outside cases
+
+The outside cases are scripts that model testers wrote against earlier releases. Each shows one fault on the real programs, and they are kept outside this repository.
+Seven lists hold 166 of them. The lists `first` and `network` fail on 0.6.0, and the other five must go on holding.
+
+All were run on 22a01a47, several at once on three cores of a busy machine. Where this release has changed a step of a case's set-up, a copy was run with that step changed.
+No check, limit or timing was changed. The upgrades began from 0.4.0, built without optimization. **No case showed a loss, a leak or a wrong answer of the programs.**
+One [slow split](#the-split-that-can-take-too-long) is open, and two cases give a wrong total if their feed's multiplier is [declared falsely](#the-two-that-cannot-be-set-up).
+
+| List | Cases | Held unchanged | Of those, only in a second run | Held with a changed step | Cannot be set up as written |
+|---|---|---|---|---|---|
+| `first` | 5 | 2 | | 3 with the draft's answers | |
+| `network` | 8 | 0 | | 8 with the draft's answers | |
+| `answers` | 16 | 16 | 1 | | |
+| `authority` | 32 | 25 | 2 | 1 with no witness, 1 with that and the serial, 2 with the serial and a reboot, 1 with deadlines, 1 with streams, 1 with a multiplier | |
+| `stops` | 49 | 41 | 1 | 8 with no witness | |
+| `totals` | 23 | 4 | | 17 with the draft's answers | 2 |
+| `writes` | 33 | 23 | 3 | 10 with no witness | |
+| All | 166 | 111 | 7 | 53 | 2 |
+
+### The changed steps
+
+| Step | Change |
+|---|---|
+| The draft's answers | `draft` gets `--multiplier 1 --currency as-given --no-price 0`, or the file's own columns where it has them. |
+| No witness | `create` gets `--no-witness` off loopback. |
+| The serial | After `rotate-key`, the case waits for a serial above 1, where it waited for 2. |
+| A reboot | A power cut also deletes the server's [memory](memory.md). |
+| Deadlines | The restore of a backup of 0.4.0 gets `--deadlines`. Without it the restore is refused and names that option, which one case reports as a publisher locked out. |
+| Streams | The first roll after an upgrade gets `--overrule streams`. The changelog did not name this cause of the refusal, and now does. |
+| A multiplier | The schema gets `"default_multiplier": 1`. Without it every total is unconfirmed, which the case of a rehearsal takes for a silent publisher. |
+
+Ten cases that held unchanged could have done so for the wrong reason, since a new refusal or an unconfirmed total came before their check. Each was also run with the step that gets past it, and held.
+Five took a multiplier, one deadlines, one both, two streams, and one the draft's answers.
+
+### The two that cannot be set up
+
+`61-price-column-silences-the-question` and `82-bond-after-a-bond-fund` value a bond in a feed that has no multipliers, and `draft` no longer makes such a feed.
+With `--multiplier 1` both report their bug: a bond worth 9,850 gives a complete total of 985,000. That declaration is false for their feeds, and the changelog warns against it. Nothing catches it when the holdings file has no value to compare.
+With a schema that 0.6.0 drafted, as an upgraded feed has, both hold, since every total is unconfirmed. For that, the second one's set-up had to accept that its first sheet stays unconfirmed too.
+
+### The seven that failed once
+
+Each failed while compilers or a simulation shared its cores, and held in the one further run that it was given on quieter ones.
+
+| Case | First run | Second run |
+|---|---|---|
+| `cut_offs_in_a_row_are_late` | Its bug: the slowest cut-off took 36.8 s, where 33 are allowed. | 23.8 s, and 23.7 s on 0.6.0 beside it |
+| `power_cut_after_first_start` | Its bug: the feed was not healthy within 25 s, and was a moment later. Only 29 writes had been acknowledged in 10 s. It did not go on to count them. | None of 124 writes was missing, and none of 123 with a reboot. |
+| `kept_records_from_a_later_version` | A read timed out, with 64% of the pages spoilt on a link that drops nothing. | All 36,600 records were right. |
+| `restore_airs_clear_though_a_server_remembers` | The new feed was not healthy within 90 s, before any fault. | Held |
+| `restore_strands_paying_seats` | A list of 300,000 seats was refused, since a server was not caught up. | Held |
+| `held_up_write_undoes_later_on_busy_feed` | Its 550,000 writes met a moment with no broadcaster. | Held |
+| `reunite_cannot_be_repeated` | The command, which runs under `strace`, gave no order to interrupt. | Held |
+
+Starvation is the likely cause of all seven, but is not proved, since the servers' logs of those runs were not kept. The first two were also run beside 24 busy loops, on both releases.
+The slowest cut-off then took 28.2 s, and the feed of 0.6.0 was not healthy within 90 s, as in the fourth row. The power cut held on both, so that failure was not reproduced.
+
+### The split that can take too long
+
+On the later 6b743a07, 57 of the cases were run again: all of `first`, `network` and `totals`, 14 of `answers` and 7 of `stops`. All held as before, except `split_never_ends_beside_busy_channel`.
+It moves 200 idle keys to a new channel while a publisher fills the link, and allows 100 s.
+
+| Program | Runs |
+|---|---|
+| 22a01a47 | 66 s and 62 s |
+| 6b743a07 | Over 100 s, twice |
+| 0.6.0 | Over 100 s, in its one run |
+
+This is not [the earlier fault](bugs/split-starves-on-a-full-link.md), in which nothing was copied. In each failure all 200 keys had been copied, and the split waited for them to air, while the full link had stretched the new channel's cycle to between 86 and 94 s.
+It ended 2 to 8 s after publishing stopped. Since 0.6.0 fails too, it is not new, but five runs cannot say whether the two commits differ. It was not mended, and is a [known issue](../docs/known-issues.md#the-feed-and-its-publishers).
+
+### The scripts outside the lists
+
+Another 100 scripts were run on one of those two commits, and all held. Of them, 34 were run with a changed step.
+
+| Scripts | Count | Changed steps |
+|---|---|---|
+| `field` | 18 | The draft's answers in 17. Five also answer a question when they confirm their first file, without which they cannot be set up on 0.6.0 either. |
+| `files` | 4 | The draft's answers |
+| `sources` | 6 | The draft's answers in five, and `--no-final-break` in one of those |
+| `writes` | 8 | The draft's answers in three, and no witness in one |
+| `operator` | 11 | The draft's answers in two |
+| `clients` | 17 | A multiplier in two, which otherwise report the unconfirmed total as their bug |
+| `audit`, `desk`, `record`, `servers`, `terminals` | 36 | None |
+
+All of `upkeep` and `day` are in the lists. The 14 scripts of `sites`, `stress` and `scale` were not run, and the finds of `pages` have no scripts.
+
+The audit's recorder ran random faults under load twice, with `--overrule` for `--trust-file` and a reboot wherever a disk is put back. No check of P1 to P6 was broken in 53,060 and 21,221 answers.
+In the first run, 212 of 684 answers named a publisher as silent soon after its rare write. The changelog now asks such a publisher to await a `PING` first, and with that the second run had none.
+One of the first run's 677 snapshots on a lossless link aborted with `no_old_versions`. That was not traced. The audit of 0.6.0 had 8 in 6,358.
