@@ -91,3 +91,28 @@ All of `upkeep` and `day` are in the lists. The 14 scripts of `sites`, `stress` 
 The audit's recorder ran random faults under load twice, with `--overrule` for `--trust-file` and a reboot wherever a disk is put back. No check of P1 to P6 was broken in 53,060 and 21,221 answers.
 In the first run, 212 of 684 answers named a publisher as silent soon after its rare write. The changelog now asks such a publisher to await a `PING` first, and with that the second run had none.
 One of the first run's 677 snapshots on a lossless link aborted with `no_old_versions`. That was not traced. The audit of 0.6.0 had 8 in 6,358.
+
+## Fresh seeds
+
+Seven fresh seeds of the simulation failed on 22a01a47. None failed for a wrong or old answer. Each of the last four was traced in a scratch build with added printing, and its cause was checked by one change there.
+
+| Seed | Failure | Cause | In 0.7.0 |
+|---|---|---|---|
+| 7100094, 7100114, 7100838 | A watch was refused, and two caches passed their limits. | [Reception filled the cache](bugs/reception-passes-the-limit.md). | Mended |
+| 7102873 | A cache was 750 bytes over. | As in 7100114, the receiver gave up 2,623 bytes by its own count, and only 1,040 were freed. A second round at that moment makes it fit. | Mended. The trace is the same up to there, and the seed passes. |
+| 7103882 | A small read was refused. | As in 7100094, reads gave way while 107 KB of reports waited at a hole, in a cache of 228 KB. Giving up the hole first, from that moment only, passes the seed. | Mended. The seed passes, but takes another course from 14 s on. |
+| 7102530 | A cycle of 13.681 s was announced, and the real one was 9.858 s. | The sender went on timing pages that no longer existed. | Still fails, and is a known issue |
+| 7102794 | A snapshot never ended. | A cache far below the plan kept passing reports. | Still fails, and is a known issue |
+
+**7102530.** A closed page is timed by the open page before it, and `PageDisks::committed` forgets those waits when that page closes. But it counts round the store's new number of pages.
+Pages 2 to 5 were closed and timed by page 1, which last aired at 24.75 s. At 33.49 s pages 1 and 6 closed and left one page, so 2 to 5 were never reached. Their waits grew until page 0 had aired, at 37.10 s.
+Forgetting every page beyond the new end gives 10.870 s there, and the seed passes. That was tried on this seed alone, too late for the release. 0.6.0 has the same loop.
+
+No answer was too old: the oldest was 7.9 s, and 10 s are always allowed. One could have been. That beacon allows 21.9 s less the doubt about the clock, and two real cycles were 19.7 s.
+By reasoning, the false wait is at most the closed page's turn and then another page's. That is two real cycles, for which 2.25 are announced and an age of 3.6 is allowed.
+
+**7102794.** The terminal had 112,461 bytes where the feed planned for 199,200. A report of over a third of the cache is passed when memory is short, and the cache then reloads.
+That befell 114 reports in the 492 s after healing, while a turn took about 25 s. If only reports of over half are passed, none is, and the seed passes. It also passes with twice the planned cache.
+With just the planned cache it fails in another way: a read of a prefix does not end, and says that loss outlasts repair about every 12 s. That was not traced further.
+
+Six more seeds finished their pins only under a lighter load, which the simulation allows in 1% of the seeds. They were not traced.
