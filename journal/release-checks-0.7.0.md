@@ -101,12 +101,12 @@ Seven fresh seeds of the simulation failed on 22a01a47. None failed for a wrong 
 | 7100094, 7100114, 7100838 | A watch was refused, and two caches passed their limits. | [Reception filled the cache](bugs/reception-passes-the-limit.md). | Mended |
 | 7102873 | A cache was 750 bytes over. | As in 7100114, the receiver gave up 2,623 bytes by its own count, and only 1,040 were freed. A second round at that moment makes it fit. | Mended. The trace is the same up to there, and the seed passes. |
 | 7103882 | A small read was refused. | As in 7100094, reads gave way while 107 KB of reports waited at a hole, in a cache of 228 KB. Giving up the hole first, from that moment only, passes the seed. | Mended. The seed passes, but takes another course from 14 s on. |
-| 7102530 | A cycle of 13.681 s was announced, and the real one was 9.858 s. | The sender went on timing pages that no longer existed. | Still fails, and is a known issue |
+| 7102530 | A cycle of 13.681 s was announced, and the real one was 9.858 s. | The sender went on timing pages that no longer existed. | Mended, and the seed is a test |
 | 7102794 | A snapshot never ended. | A cache far below the plan kept passing reports. | Still fails, and is a known issue |
 
 **7102530.** A closed page is timed by the open page before it, and `PageDisks::committed` forgets those waits when that page closes. But it counts round the store's new number of pages.
 Pages 2 to 5 were closed and timed by page 1, which last aired at 24.75 s. At 33.49 s pages 1 and 6 closed and left one page, so 2 to 5 were never reached. Their waits grew until page 0 had aired, at 37.10 s.
-Forgetting every page beyond the new end gives 10.870 s there, and the seed passes. That was tried on this seed alone, too late for the release. 0.6.0 has the same loop.
+Forgetting every page beyond the new end gives 10.870 s there, and the seed passes. 0.6.0 has the same loop.
 
 No answer was too old: the oldest was 7.9 s, and 10 s are always allowed. One could have been. That beacon allows 21.9 s less the doubt about the clock, and two real cycles were 19.7 s.
 By reasoning, the false wait is at most the closed page's turn and then another page's. That is two real cycles, for which 2.25 are announced and an age of 3.6 is allowed.

@@ -25,6 +25,8 @@ INSTANTIATE_TEST_SUITE_P(Channels, QuickSeeds, testing::Values(48, 53, 74, 84));
 // A small cache fills: with reports behind a hole in the first, and with rows that lie among pages in the
 // others.
 INSTANTIATE_TEST_SUITE_P(FullCaches, QuickSeeds, testing::Values(7'100'094, 7'100'114, 7'100'838));
+// Deletions close a channel's last pages, which must not lengthen the announced cycle.
+INSTANTIATE_TEST_SUITE_P(ClosedPages, QuickSeeds, testing::Values(7'102'530));
 
 TEST(Simulation, ASeedReplaysExactly) { EXPECT_TRUE(simulate(7) == simulate(7)); }
 

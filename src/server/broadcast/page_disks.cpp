@@ -41,6 +41,11 @@ void PageDisks::committed(const Layout& layout, const FlatChanges& changes) {
       for (const Disk disk : kTurningDisks) turning_[disk].meter.forget(page, clock_.at_most());
     }
   }
+  // Closed pages that are now past the end will never air, so their waits would only grow.
+  for (PageNumber page = store_.page_count(); page < page_count_; ++page) {
+    for (const Disk disk : kTurningDisks) turning_[disk].meter.forget(page, clock_.at_most());
+  }
+  page_count_ = store_.page_count();
 }
 
 void PageDisks::overheard(const wire::Frame& frame, std::size_t frame_bytes) {

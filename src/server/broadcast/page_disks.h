@@ -102,6 +102,7 @@ class PageDisks {
   KnownCodings known_;
   RowDisks rows_;
   std::array<Turning, kRowDisk> turning_;
+  PageNumber page_count_ = store_.page_count();  ///< As of the last commit.
 
   std::vector<Disk> swept_disks_;  ///< By group. The sweep starts again if one moves.
   Duration sweep_began_{};         ///< In time on air, as is the next.
