@@ -1,5 +1,36 @@
 # The checks before release 0.7.0
 
+## The outside check
+
+A model tester that wrote none of the code recorded clients through kills, reboots, pauses, cuts, and old and empty disks. Its 32 runs combined channels, seats, relays, witnesses, searches, trades, files and the archive.
+They had 696 faults, 679,399 acknowledged batches and 317,637 answers. **None lost an acknowledged write, mixed or rewound a version, or leaked.** Five were bursts of 335,000 to 534,000 updates a second, with 67 takeovers.
+Three more runs with relays were discarded, since the tester had overloaded its cores, and their seeds passed when run again. It also mended false alarms of its own checker, which then caught two planted forgeries.
+
+Its last runs were on bc8ea518. Only the timing of closed pages changed after that. It did not try power loss, wrong clocks, distant sites, `survive`, `reunite` or `recover`.
+
+| Find | Outcome |
+|---|---|
+| A load undid the prices of a stream that had been handed to an heir. | [Mended](live-values.md#heirs), unless the old publisher is forgotten first |
+| Choices about one holdings file gave another a wrong total. | [Mended](choices-by-portfolio.md#choices-that-decided-nothing), but for three kinds of mistaken answer |
+| A search never ended after one of its pages had closed. | Mended |
+| A lone relay vouched for the start of heavy loss, in 8 of 59 trials, and in none of 48 with a witness. | A known issue |
+| One run with a witness had 15 late reads in 45% loss, and eight snapshots aborted on a lossless terminal. | Not traced |
+
+A second model tester went from a fresh clone to a valued portfolio by the README alone, and ran the main job from the unpacked packages and from pip with a git URL. The first `make` took 2,077 processor seconds on crowded cores.
+In about 14 minutes, some 50 forged, older, partial or foreign releases installed nothing, and 54 kills lost no portfolio. It did get the daemon to run another user's script from a folder of releases that others could write, in five ways, which are closed.
+Three of its 13 broken releases lost saved portfolios by deleting or replacing their folder. With truthful answers, about 18,000 generated holdings files gave no wrong total.
+
+## Planted bugs, races and upgrades
+
+| Check | Result |
+|---|---|
+| All planted bugs, on 22a01a47 | All 691 were caught. One test then hung as it ended its paused programs, and the rig now wakes them. Those that were added later were each seen to be caught. |
+| `make races` | All 57 unit programs passed. Of 81 end-to-end tests, one met **a real race**, and one took the sanitizer's symbolizer for etcd. After the two mends, the other 80 passed in one run, and that one in a run of its file. |
+| `make upgrades` | It passed from each of the six releases, with and without TLS. They were run singly, on commits from 6b743a07 to 9363ba67. |
+
+The race was between a checkpoint's last look at the store and the next version's change of it. The engine knew that the checkpoint had ended only from a weak pointer that had expired, which orders nothing in C++.
+The engine now holds the pointer, and lets go last. No damaged checkpoint was seen.
+
 ## The outside cases
 
 The outside cases are scripts that model testers wrote against earlier releases. Each shows one fault on the real programs, and they are kept outside this repository.
