@@ -125,15 +125,20 @@ One of the first run's 677 snapshots on a lossless link aborted with `no_old_ver
 
 ## Fresh seeds
 
-Seven fresh seeds of the simulation failed on 22a01a47. None failed for a wrong or old answer. Each of the last four was traced in a scratch build with added printing, and its cause was checked by one change there.
+Of the simulation's 5,000 seeds from 7,100,000, 11 failed on 22a01a47, and three of those still fail. None gave a wrong value or an answer older than P4 allows, but 7104185 answered two versions behind what had reached the terminal.
+All but the first three were traced in a scratch build with added printing. Each of those causes but that of 7104713 was checked by one change there.
 
 | Seed | Failure | Cause | In 0.7.0 |
 |---|---|---|---|
 | 7100094, 7100114, 7100838 | A watch was refused, and two caches passed their limits. | [Reception filled the cache](bugs/reception-passes-the-limit.md). | Mended |
 | 7102873 | A cache was 750 bytes over. | As in 7100114, the receiver gave up 2,623 bytes by its own count, and only 1,040 were freed. A second round at that moment makes it fit. | Mended. The trace is the same up to there, and the seed passes. |
 | 7103882 | A small read was refused. | As in 7100094, reads gave way while 107 KB of reports waited at a hole, in a cache of 228 KB. Giving up the hole first, from that moment only, passes the seed. | Mended. The seed passes, but takes another course from 14 s on. |
+| 7104181 | A cache was 167 bytes over. | As in 7100114, the receiver gave up 1,971 bytes by its own count, and only 1,040 were freed. A second round, from that moment only, passes the seed. | Mended. The trace is the same up to there, and the seed passes. |
+| 7104558 | A small read was refused. | As in 7100094, reads gave way while 161 KB of reports waited at a hole, in a channel's share of 277 KB. Giving up the hole first, from that moment only, passes the seed. | Mended. The seed passes, but takes another course from 12 s on. |
 | 7102530 | A cycle of 13.681 s was announced, and the real one was 9.858 s. | The sender went on timing pages that no longer existed. | Mended, and the seed is a test |
 | 7102794 | A snapshot never ended. | A cache far below the plan kept passing reports. | Still fails, and is a known issue |
+| 7104185 | An answer was at version 478 after report 480 had come. | The terminal dropped sound rows as another feed's. | Still fails, and is a known issue |
+| 7104713 | A cycle of 7.537 s was announced, and the real one was 5.245 s. | A page that the uplink lost was timed from its sending, and not from its repair. | Still fails, and is a known issue |
 
 **7102530.** A closed page is timed by the open page before it, and `PageDisks::committed` forgets those waits when that page closes. But it counts round the store's new number of pages.
 Pages 2 to 5 were closed and timed by page 1, which last aired at 24.75 s. At 33.49 s pages 1 and 6 closed and left one page, so 2 to 5 were never reached. Their waits grew until page 0 had aired, at 37.10 s.
@@ -146,4 +151,15 @@ By reasoning, the false wait is at most the closed page's turn and then another 
 That befell 114 reports in the 492 s after healing, while a turn took about 25 s. If only reports of over half are passed, none is, and the seed passes. It also passes with twice the planned cache.
 With just the planned cache it fails in another way: a read of a prefix does not end, and says that loss outlasts repair about every 12 s. That was not traced further.
 
-Six more seeds finished their pins only under a lighter load, which the simulation allows in 1% of the seeds. They were not traced.
+**7104185.** `AirReceiver::read` drops the packets of the sender that the last foreign seal named, unless the last true seal was that sender's too. Forged packets that passed for another feed's seals had named the broadcaster, sender 3.
+At 39.152 s a true manifest came from sender 63, the simulation's stand-in for a later release. At 39.219 s the seal of reports 479 and 480 was held for a shared signature check, so it did not yet clear sender 3, and all six of its rows were dropped.
+The checker's own receiver holds nothing back, and had both reports. By reasoning, a late seal from before a takeover would do what sender 63 did. 0.6.0 has the same filter.
+
+The checker is right that the reports had come, and the fault is the terminal's. But P5 holds as it is defined: rows are not known to be missed until a later block comes, and the silence had lasted 0.11 s of the 0.6 s allowed. The answer had the right values for its version, and was 0.51 s old.
+The seed passes if the filter is skipped while packets are held. That change came too late to be tested, and is not in 0.7.0.
+
+**7104713.** This is not the cause of 7102530. The channel had one page, and its bulk stream had about one packet in a second. That page left at 18.67, 25.84 and 33.81 s, so the sender's wait of 6.7 s at 32.63 s was true of what it had sent.
+But the uplink lost two packets of the second airing, and the page came whole only with a later packet, at 28.60 s. The checker listens behind the uplink, so its turns were 9.88 and 5.25 s, and the first had ended over 3 s before the announcement.
+Every answer passed the check of its age against the real cycles. By reasoning one could fail it, if the sender's turn before the loss was much shorter than the one after.
+
+Seven more seeds finished their pins only under a lighter load, which the simulation allows in 1% of the seeds. They were not traced.
