@@ -286,22 +286,70 @@ A snapshot that was still open at the end counts as not aborted. In the first tw
 The tail of `wide` was only 15 s, which is less than a read from power-on needs, so some of those stayed open in every run of both builds. That of `memo` was 75 s.
 udpcast gave no figure: each of its six runs passed our limit of 290 s.
 
+### Bad weather and the servers
+
+These are of d7a798a4, with the seeds 91741 to 91743. No run broke a promise or refused a write. Only the servers' cases took turns with 0.6.0.
+
+    lab/measure/scripts/release_runs.py --seed SEED registry/loss1:8 brief/valued20:5 brief/valued-fade:5 wide/loss20:6
+    lab/measure/scripts/release_runs.py --seed SEED memo/{loss10,loss20,bursts,prices30}:4 brief/{loss10,loss20,bursts}:4
+    lab/measure/scripts/release_runs.py --seed SEED --lab LAB {brief,burst,chains}/servers:8
+
+The first run of the first command, with the first of 0.6.0's servers, waited 1,659 core seconds for the host. The other turns waited 14 to 143.
+The answer age's 99% was under 1 s, but for 1.03 s in the third `memo/bursts` and 1.7 s in that run of 0.6.0's `burst`. A read that "never" ended had waited for at least 100 s, or 80 s with a tail of that length.
+
+| Cell | Reads | Half | Slowest | From power-on, the slowest of 3 to 10 |
+|---|---|---|---|---|
+| `registry/loss1` | 117, 135, 141 | 7.9, 5.4, 5.5 | 13.8, 6.3, 6.6 | 44.2, 23.4, 25.7 |
+| `memo/prices30` | 62, 62, 74 | 44.0, 43.2, 42.0 | 49.2, 47.0, 50.2 | 62.3, 62.2, 67.3 |
+| `memo/bursts` | The same | 67, 65, 63 | Never, 137, never | Never, 150, never |
+| `brief/bursts` | The same | 63, 60, 59 | Never | 168, 159, 83 |
+| `loss10` and `loss20`, on `brief` and `memo` | The same | **Never** | | Never |
+| `wide/loss20` | 65, 75, 71 | 3.4, 0.55, 0.37 | 48.5, 5.8, 5.6 | 104, 39.9, 39.7 |
+| `brief/valued20` | 117, 135, 141 | 0.16, 0.084, 0.089 | 28.4, 0.97, 1.6 | 105, 56.4, 56.0 |
+| `brief/valued-fade`, with the time in the fade | The same | 0.093, 0.029, 0.033 | 14.8, 15.8, 14.7 | 34.7, 30.5, 23.5 |
+| The same, from the fade's end | 22, 23, 23 | 0.3, 5.7, 5.7 | 1.1, 7.7, 7.7 | |
+
+**The cells at 10% and 20% loss on `brief` and `memo` did not play the link that the targets mean.** Those workloads keep their weather `mostly-bursts` when `--loss` rises, and the bench declares only the loss between bursts.
+So the servers were told of 2.2% and 4.8%, while terminals also lost bursts of 30 ms every 0.38 and 0.19 s. We saw that only afterwards. The cases need `--weather clear`.
+The runs show that whole records do not come on such a link when it is declared so. They say nothing about steady loss that is declared, and we did not play 0.6.0 there.
+
+udpcast took 34 s at the median and 42.5 s at worst for 20 reads of `wide`, in passes of 21.8 s for 96 MB. On `memo` and `brief` it gave no result in 520 s.
+All twelve receivers lost the last pass of each, with 18 and 21 packets missing from a stripe that mends 10. We did not try stronger FEC. Each was one run, and that of `memo` met the busy host.
+
+| Milliseconds | Build | Acknowledgement: half; 99% | Send to readable: half; 99% | Kill to new versions, s |
+|---|---|---|---|---|
+| `brief` | 0.6.0 | 36, 23, 21; 379, 39, 37 | 40, 27, 25; 134, 103, 103 | 0.63, 0.67, 0.63 |
+| | 0.7.0 | 21, 23, 21; 37, 37, 37 | 25, 27, 26; 58, 84, 81 | 0.59, 0.59, 0.58 |
+| `burst` | 0.6.0 | 35, 24, 27; 1,550, 79, 75 | 79, 52, 49; 1,600, 101, 103 | 0.60, 0.58, 0.58 |
+| | 0.7.0 | 24, 26, 23; 63, 62, 65 | 48, 49, 46; 77, 76, 76 | 0.62, 0.58, 1.04 |
+| `chains` | 0.6.0 | 38, 24, 24; 463, 136, 128 | 59, 36, 35; 313, 218, 167 | 0.65, 0.60, 0.58 |
+| | 0.7.0 | 23, 22, 23; 129, 123, 119 | 34, 34, 34; 160, 152, 167 | 0.63, 0.61, 0.58 |
+
+These cover whole runs, with the kill, which came just after the burst. No cache was dropped. The servers of 0.6.0 had udpcast beside them in two runs, on other cores.
+
 ### Every target
+
+The figures leave out the two runs that met a busy host.
 
 | Row | Target | 0.7.0 | Verdict and cause |
 |---|---|---|---|
 | A valuation through the library | 10 ms | 125, 132 | Missed. It computes for about 12 ms, and then queues for a shared core. |
 | The whole command | 50 ms | 41, 47 | Hit, in five commands a run |
-| The same at 20% loss, from power-on at 20%, and after a fade | 50 ms, 20 s, 6 s | | Not measured |
+| The same at 20% loss, and from power-on | 50 ms, 20 s | 0.97 to 1.4 s, 56 s | Missed with that loss mostly in bursts. Steady loss was not measured. |
+| After a fade of 10 s | 6 s | 7.7, 7.7 | Missed, and not traced. The median is 5.7. |
 | From power-on at 1% | 17 s | 15.5, 15.7 | Hit |
 | Snapshots that abort | Under 1% | 0 of 196 on `wide`, `registry` and `memo` | Hit on few samples. `market` was not measured. |
 | Whole records on `wide` | 10 ms | 113, 67 | Missed. Decoding alone takes about 11 ms. |
-| On `registry` | 4.7 s | 12.2, 8.7 | Missed, and not traced. Both builds were far slower than with ten cores. |
+| On `registry` | 4.7 s | 6.1, 6.6 on eight cores, and 12.2, 8.7 on four | Missed, and not traced. It depends on the cores. |
 | On `brief` | 45 s | 45.5, 47.7 | Missed narrowly. The median waits for the link. |
 | On `memo` | 47 s | 49.0, 51.5 | Missed, likewise |
 | On `memo-ragged` | 58 s | 69.6, 65.3 | Missed. [Its old values take more air.](declared-link.md#what-is-left) |
-| From power-on, on the first four | 16, 24, 61, 63 s | 26, 39, 64, 65 | Missed. `wide` is 4 s slower than in 0.6.0, which we did not trace. |
-| Prices every 30 s, 10% and 20% loss, bursts, and `sealed` | | | Not measured on real processes |
+| From power-on, on the first four | 16, 24, 61, 63 s | 26, 26, 64, 65 | Missed. `wide` is 4 s slower than in 0.6.0, which we did not trace. |
+| Prices every 30 s, on `memo` | 42 s | 49.2, 47.0, 50.2 | Missed. The median gains 2 to 4 s. |
+| Bursts of 200 ms, on `brief` and `memo` | 62 s | 137, or never | Missed. We take the slowest to have lost pages past mending, [as in the grid](declared-link.md#a-fleet-in-mixed-weather). |
+| 20% loss on `wide` | 1 s | 5.8, 5.6 | Missed, and not traced |
+| 10% and 20% loss on `brief` and `memo` | 53 to 82 s | | Not measured with the link declared |
+| The table's other cells, and `sealed` | | | Not measured |
 | 1,000 of `wide`: whole records, prices, idle | 50 ms, 20 ms, a third | 253 and 433, 86 and 127, a fifth | Missed, by queuing for cores |
 | 1,000 of `memo` | Every read ends | Most do not | Missed. Terminals want about 4% of a core, and get 2.7%. |
 | A terminal's share of a core: fitting, beyond the cache | 1.5%, 2.5% | 2.4% in the crowd, 4% | Missed. The figures include the bench's loss model and recording. |
@@ -309,9 +357,10 @@ udpcast gave no figure: each of its six runs passed our limit of 290 s.
 | New prices beside Redis: 1, 500, 50,000 | 1, 0.5, 0.5 times | 3.5, 1.5, 0.8 | Missed. These reads pass through a daemon and decode pages. |
 | The start of a command | 10 ms | 17 to 18, with a read of one key | Missed, and not traced |
 | A watched read of 50,000 in Python | 1 ms | Medians of 0.69, 0.44, 0.86. The slowest of five took 1.0, 1.3, 40. | Hit at the median only |
-| Send to readable | 22, 40 ms | 28, 78, in one run | Missed. [The wait for a version and the weather](three-regressions.md#send-to-readable-on-memo) set it. |
-| The same in a burst, or beside large batches | 80 ms | | Not measured |
-| Broadcaster lost | 0.7 s | 0.58 to 1.08 at 79a212ec | Hit in five runs of six. Not measured at peak. |
+| Send to readable | 22, 40 ms | 25 to 27, 58 to 84 | Missed. [The wait for a version and the weather](three-regressions.md#send-to-readable-on-memo) set it. |
+| The same in a burst | 80 ms | 77, 76, 76 | Hit over the whole run. The burst was not timed alone. |
+| The same beside large batches | 80 ms | 160, 152, 167 | Missed, and not traced |
+| Broadcaster lost | 0.7 s | 0.58 to 0.63, and once 1.04 | Hit in eight runs of nine. Not measured at peak. |
 | `consolidated`, at 7766f197: updates taken | All, at most 2 s behind | All, 5.7 to 8.5 s behind | [Missed.](three-sites.md#what-32-cores-showed) The broadcaster's threads queue for cores. |
 | Its takeovers with no fault | None | 0, 1, 1 | Missed, [probably by the bench's link](three-regressions.md#takeovers-with-no-fault) |
 | Its new prices, and whole records | 0.1 s, 20 s | 1.5 to 3.4, 20 to 25 | Missed. The burst's reports evict prices. |
