@@ -125,3 +125,7 @@ A further model read the changes from 22a01a47 to a6462682, and ran nothing. It 
 - The removal of a token now meets only a stream of changes.
 
 It also refused the argument that no program can tell two splits of one day, since a program could refuse a bare day. That is now a known issue.
+
+The whole suite then hung in `test_the_libraries_the_command_and_http_follow_a_tape`, both plain and sanitized. It hung whenever another file had used `kestrel.aio` in the same worker.
+Each file gets a folder in memory, in a mount namespace that only the main thread enters. The package's threads from the earlier file could not see the daemon's socket, and rightly said `no_terminal`.
+The rig now gives each file fresh threads. The test is unchanged.

@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import signal
+import sys
 from pathlib import Path
 
 import pytest
@@ -57,6 +58,9 @@ def folder_of_the_file(request, tmp_path_factory, stall_probe):
         enter_mount_namespace()
         run("mount", "-t", "tmpfs", "-o", "mode=700", "none", folder)
         request.node.addfinalizer(lambda: run("umount", "--lazy", folder))
+    # Mounts are each thread's own, so those that served an earlier file's event loops cannot see this folder.
+    if asynchronous := sys.modules.get("kestrel.aio"):
+        asynchronous._threads.cache_clear()
     request.node.addfinalizer(lambda: end_what_is_left(but=stall_probe.process.pid))
     return folder
 
