@@ -8,7 +8,7 @@ FOLDERS ?=
 PARTS ?=
 FILES ?=
 SEED_COUNT ?= 200
-LAST_RELEASE := bfdabda4
+LAST_RELEASE := b725ed99
 PLANT ?= --since $(LAST_RELEASE) --most 200
 # $(call pytest,WORKERS,MARKS,OPTIONS,WRAPPER). It gives 5 if the chosen files have no test with those marks.
 pytest = KESTREL_FAILURES=$(CURDIR)/build/stages/$@ $(4) $(PYTHON) -m pytest -q -rfEs -p no:cacheprovider -n $(1) \
