@@ -137,9 +137,9 @@ def test_the_calls_of_earlier_releases_servers_are_refused(feed):
         (PEER_CALLS, "kestrel.peer.v{}.Peer/Ask"),
         (SUPERVISOR, "kestrel.supervision.v{}.Supervision/Ask"),
     ):
-        for earlier in (1, 2, 3, 4, 5, 6, 7):
+        for earlier in (1, 2, 3, 4, 5, 6, 7, 8):
             assert grpc_status(feed.servers[0], offset, method.format(earlier)) == unimplemented
-        assert grpc_status(feed.servers[0], offset, method.format(8)) != unimplemented
+        assert grpc_status(feed.servers[0], offset, method.format(9)) != unimplemented
 
 
 def test_status_names_a_server_that_does_not_know_this_releases_calls(feed):

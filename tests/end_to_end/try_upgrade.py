@@ -31,9 +31,10 @@ COMMITS = {
     "0.4.0": "04a0652c",
     "0.5.0": "1436bd79",
     "0.6.0": "bfdabda4",
+    "0.7.0": "b725ed99",
 }
 # These have today's air, and the feed names their runs.
-SAME_AIR = {"0.5.0", "0.6.0"}
+SAME_AIR = {"0.5.0", "0.6.0", "0.7.0"}
 
 
 def built_tree(release):

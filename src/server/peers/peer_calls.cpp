@@ -13,8 +13,8 @@
 namespace kestrel::peers {
 namespace {
 
-using peer::v8::Envelope;
-using peer::v8::Peer;
+using peer::v9::Envelope;
+using peer::v9::Peer;
 
 constexpr int kMostEnvelopeBytes = 256 << 20;
 constexpr std::size_t kPieceBytes = std::size_t{1} << 20U;
