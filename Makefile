@@ -8,11 +8,13 @@ FOLDERS ?=
 PARTS ?=
 FILES ?=
 SEED_COUNT ?= 200
+# With any value, a runner ends at its first failure.
+STOP_EARLY ?=
 LAST_RELEASE := b725ed99
 PLANT ?= --since $(LAST_RELEASE) --most 200
 # $(call pytest,WORKERS,MARKS,OPTIONS,WRAPPER). It gives 5 if the chosen files have no test with those marks.
 pytest = KESTREL_FAILURES=$(CURDIR)/build/stages/$@ $(4) $(PYTHON) -m pytest -q -rfEs -p no:cacheprovider -n $(1) \
-  --dist loadgroup --durations 10 -m '$(2)' $(3) $(if $(FILES),$(FILES) || (($$? == 5)),tests)
+  --dist loadgroup --durations 10 $(if $(STOP_EARLY),-x) -m '$(2)' $(3) $(if $(FILES),$(FILES) || (($$? == 5)),tests)
 # $(call per_four,N) is N for every four cores, rounded up. An end-to-end test keeps about half a core busy.
 per_four = $(shell echo $$(( ($(JOBS) * $(1) + 3) / 4 )))
 # What one program with many threads may take, if other stages run beside it.
@@ -33,7 +35,7 @@ export ASAN_OPTIONS ?= handle_sigill=1
 FUZZER := $(ADDRESS),fuzzer-no-link
 CONFIGURE := cmake -S . -G Ninja --log-level=WARNING
 NINJA := ninja -j$(JOBS) -k 0
-CTEST := ctest -j$(JOBS) --output-on-failure \
+CTEST := ctest -j$(JOBS) --output-on-failure $(if $(STOP_EARLY),--stop-on-failure) \
   $(if $(PARTS),-R '^($(subst $() ,|,$(PARTS)))(_[0-9]+)?$$',--no-tests=error)
 # Joined sources take half the time, since their headers are parsed once. A first build joins them. The tests' build
 # does not, so that a missing include shows and an edit compiles one file. Other targets keep what build/ has.
@@ -45,7 +47,7 @@ SHIPPED := kestrel kestrel-receiver kestrel_library kestrel_c_library kestrel_ja
 sanitized = CC=clang-16 CXX=clang++-16 $(CONFIGURE) -B $(1) -DKESTREL_SANITIZE=$(2) $(JOINED) \
   && $(NINJA) -C $(1) $(3)
 
-.PHONY: all setup programs everything test lint tidy unit seeds ioredis tool-tests packages arm64 arm64-setup \
+.PHONY: all setup programs everything test test-early lint tidy unit seeds ioredis tool-tests packages arm64 arm64-setup \
         end-to-end real-time real-time-unit package-tests \
         sanitize sanitized-program sanitized-build sanitized-unit sanitized-end-to-end sanitized-real-time \
         sanitized-real-time-unit fuzz-build fuzz races planted-changed planted-bugs upgrades release-samples demo package clean
@@ -69,6 +71,12 @@ everything: programs
 
 test:
 	@tools/stages
+
+# The same, but the end-to-end files that have changed since the release run first, and a failure ends the run.
+test-early: CHANGED = $(shell git diff --name-only --diff-filter=d $(LAST_RELEASE) -- 'tests/end_to_end/test_*.py')
+test-early:
+	@$(if $(CHANGED),FILES='$(CHANGED)' tools/stages --stop-early lint end-to-end real-time)
+	@tools/stages --stop-early
 
 lint: setup
 	cmake/slot tools/lint

@@ -41,6 +41,8 @@ add_link_options(-fuse-ld=mold -Wl,--as-needed)
 set(KESTREL_SANITIZE "" CACHE STRING "What to give -fsanitize, such as address,undefined or thread")
 if(KESTREL_SANITIZE)
   add_compile_options(-g1 -fsanitize=${KESTREL_SANITIZE} -fno-sanitize-recover=all)
+  # Otherwise the tables of lines would name this checkout, and no other could share its ccache.
+  add_compile_options(-fdebug-prefix-map=${PROJECT_BINARY_DIR}=.)
   add_link_options(-fsanitize=${KESTREL_SANITIZE})
 endif()
 # A trap gives only the stack. Turn this on to learn the check and its values, for two fifths more time
@@ -97,7 +99,7 @@ function(kestrel_test name)
   endif()
 endfunction()
 
-# The same for a long command that owns no clock. It starts before the others.
+# The same for a long command. It starts before the others.
 function(kestrel_long_test name)
   kestrel_test(${name} ${ARGN})
   set_tests_properties(${name} PROPERTIES COST 100 LABELS long)
@@ -114,6 +116,8 @@ endfunction()
 
 # The tests of these start real servers, sockets or terminals, so a busy machine could fail them.
 set(KESTREL_REAL_TIME_PARTS cluster resp runtime sharing)
+# Those of this one mostly wait for etcd, so they are divided among so many runs.
+set(KESTREL_REAL_TIME_SHARDS_cluster 12)
 
 # Builds the current folder as the library kestrel_<name>, and its *_test.cpp files as the test <name>_test.
 # LINKS names CMake targets, PACKAGES names pkg-config modules, and TEST_LINKS what the tests alone need.
@@ -147,18 +151,22 @@ function(kestrel_part name)
     kestrel_join_sources(${name}_test)
     target_link_libraries(${name}_test kestrel_${name} ${part_TEST_LINKS} GTest::gmock GTest::gtest_main)
     target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests/support)
-    if(part_TEST_SHARDS)
-      foreach(number RANGE 1 ${part_TEST_SHARDS})
+    set(shards ${part_TEST_SHARDS} ${KESTREL_REAL_TIME_SHARDS_${name}})
+    set(runs)
+    if(shards)
+      foreach(number RANGE 1 ${shards})
         math(EXPR index "${number} - 1")
         kestrel_long_test(${name}_${number} $<TARGET_FILE:${name}_test>)
         set_tests_properties(${name}_${number} PROPERTIES
-          ENVIRONMENT "GTEST_TOTAL_SHARDS=${part_TEST_SHARDS};GTEST_SHARD_INDEX=${index}")
+          ENVIRONMENT "GTEST_TOTAL_SHARDS=${shards};GTEST_SHARD_INDEX=${index}")
+        list(APPEND runs ${name}_${number})
       endforeach()
     else()
       kestrel_test(${name} $<TARGET_FILE:${name}_test>)
-      if(name IN_LIST KESTREL_REAL_TIME_PARTS)
-        set_tests_properties(${name} PROPERTIES LABELS real_time)
-      endif()
+      set(runs ${name})
+    endif()
+    if(name IN_LIST KESTREL_REAL_TIME_PARTS)
+      set_tests_properties(${runs} PROPERTIES LABELS real_time)
     endif()
     add_dependencies(tests ${name}_test)
   endif()

@@ -15,5 +15,5 @@ def pytest_configure(config: pytest.Config) -> None:
     signal.signal(signal.SIGINT, signal.default_int_handler)
     become_root()
     # Some tests run make, or the tools that it runs, and must not take over this run's choices.
-    for name in ("MAKEFLAGS", "FOLDERS", "PARTS", "FILES", "SEED_COUNT", "PLANT"):
+    for name in ("MAKEFLAGS", "FOLDERS", "PARTS", "FILES", "SEED_COUNT", "PLANT", "STOP_EARLY"):
         os.environ.pop(name, None)

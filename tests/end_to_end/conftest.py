@@ -123,8 +123,8 @@ def no_sanitizer_report(sanitizer_reports):
 
 def _fail_on_reports(folder):
     reports = [file.rename(folder / f"seen-{file.name}") for file in list(folder.glob("report.*"))]
-    if reports:
-        pytest.fail("\n".join(file.read_text(errors="replace") for file in reports), pytrace=False)
+    if reports:  # Not by `pytest.fail`, which would pass for a known fault.
+        raise AssertionError("\n".join(file.read_text(errors="replace") for file in reports))
 
 
 @pytest.fixture(autouse=True)

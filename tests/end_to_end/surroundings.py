@@ -82,6 +82,25 @@ def pytest_runtest_makereport(item, call):
         report.sections.append(("Surroundings", said))
 
 
+class Hung(BaseException):
+    """A test ran out of time. The plugin would call `pytest.fail`, which is how a known fault shows."""
+
+
+@pytest.hookimpl(hookwrapper=True, optionalhook=True)
+def pytest_timeout_set_timer():
+    yield
+    fail = signal.getsignal(signal.SIGALRM)
+
+    def give_up(*arguments):
+        try:
+            fail(*arguments)
+        except pytest.fail.Exception as timeout:
+            raise Hung(timeout.msg) from None
+
+    if callable(fail):
+        signal.signal(signal.SIGALRM, give_up)
+
+
 def keep_logs(folder, kept):
     """Also those of the file's earlier tests, which may share a feed with this one."""
     shutil.rmtree(kept, ignore_errors=True)

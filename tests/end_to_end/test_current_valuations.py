@@ -72,6 +72,7 @@ def with_slow_names(make_feed, *options, rate=1_000_000):
 
 
 @known_fault("names are checked only if the cache has room for all of them at once")
+@pytest.mark.real_time
 def test_names_that_outgrow_the_cache_are_checked(make_feed, tmp_path):
     feed, names = with_slow_names(make_feed, "--cache-bytes", 1_000_000, rate=8_000_000)
     held = "Symbol,Name,Qty\n" + "".join(f"{key},N{names[key]},1\n" for key in list(names)[::7])

@@ -77,6 +77,7 @@ def refusal_of_a_write(server):
     return ""
 
 
+@pytest.mark.real_time
 def test_a_feed_takes_no_write_once_a_server_that_its_restore_overlooked_answers(make_feed, tmp_path):
     feed = make_feed(servers=3)
     restored, backup = list(feed.servers), back_up(feed, tmp_path / "backup")

@@ -27,6 +27,7 @@ def feed(make_module_feed):
 
 
 @known_fault("a result that is being made has no place in the order of other programs' answers")
+@pytest.mark.real_time
 def test_an_awaited_answer_is_no_older_than_another_programs(feed, tmp_path, monkeypatch):
     on_thread, versions = kestrel.aio._on_thread, []
 

@@ -55,6 +55,20 @@ def test_a_failure_stops_only_the_stages_that_need_it_and_is_not_retried(tmp_pat
     assert (tmp_path / "ran").read_text().split() == ["sanitized-build", "real-time"]
 
 
+def test_a_run_can_end_at_its_first_failure(tmp_path):
+    rules = "lint:\n\tsleep 600\nunit:\n\techo $(STOP_EARLY) >told; false"
+    status, verdicts, last = stages(tmp_path, rules, "--stop-early", "lint", "unit", "end-to-end", room=4)
+    assert (status, last, (tmp_path / "told").read_text()) == (1, "0 passed, 1 failed", "1\n")
+    assert set(verdicts) == {"programs", "everything", "unit", "all"}
+
+
+def test_only_a_failed_runs_logs_outlast_the_next_run(tmp_path):
+    tool = prepare(tmp_path, "lint:\n\t@echo last words; false", room=1)
+    assert [subprocess.call([tool, name]) for name in ("lint", "tidy", "tidy")] == [1, 0, 0]
+    (kept,) = (tmp_path / "build/failed-runs").iterdir()
+    assert "last words" in (kept / "lint.log").read_text() and "FAILED" in (kept / "times.txt").read_text()
+
+
 def test_a_named_stage_runs_with_only_its_builds(tmp_path):
     wanted = dict.fromkeys(["programs", "everything", "unit", "all"], "passed")
     assert stages(tmp_path, "", "unit")[:2] == (0, wanted)

@@ -38,6 +38,18 @@ def shared(tmp_path_factory):
 def test_uses_it(shared): pass
 def test_does_not(): pass
 """
+HANGING = """
+import time
+import pytest
+from test_known_faults import known_fault
+
+@known_fault("it shows")
+def test_shows(): pytest.fail("here")
+
+@known_fault("it hangs instead")
+@pytest.mark.timeout(0.2, func_only=True)
+def test_hangs(): time.sleep(600)
+"""
 
 
 def output_of(tests, tmp_path):
@@ -67,6 +79,11 @@ def test_a_failed_test_in_memory_leaves_its_logs_and_no_process(tmp_path):
 
 def test_what_a_file_shares_ends_in_good_order_first(tmp_path):
     assert "= 2 passed in " in output_of(SHARING, tmp_path)
+
+
+def test_a_hang_does_not_pass_for_a_known_fault(tmp_path):
+    said = output_of(HANGING, tmp_path)
+    assert "= 1 failed, 1 xfailed in " in said and "FAILED test_probed.py::test_hangs" in said
 
 
 def test_the_probe_tells_of_a_stall_once():
