@@ -47,10 +47,14 @@ SchemaPart whole_schema(const Schema& schema) {
     field.follows.clear();  // Only servers set such times.
   }
   Json rules = Json::parse(schema.valuation, nullptr, false);
-  Json skippable;
+  Json skippable = Json::object();
   if (move_skippable_rules(rules, skippable)) aired.valuation = rules.dump();
+  aired.releases = aired.withdrawn_releases = "";
+  // A terminal of 0.7.0 takes the further rules only beside others, and skips what follows them.
+  if (!schema.releases.empty() && aired.valuation.empty()) aired.valuation = "{}";
   write_schema(out, aired);
-  if (!skippable.empty()) out.text(skippable.dump());
+  if (!skippable.empty() || !schema.releases.empty()) out.text(skippable.dump());
+  if (!schema.releases.empty()) out.text(schema.releases);
   part.size = static_cast<std::uint32_t>(part.bytes.size());
   return part;
 }
@@ -72,6 +76,7 @@ std::optional<Schema> SchemaCollector::take(const SchemaPart& part) {
   Reader in(*whole);
   Schema schema = read_schema(in);
   if (!in.done()) add_skippable_rules(in.text(), schema);
+  if (!in.done()) schema.releases = in.text();
   if (schema.version != part.version) throw FormatError("a beacon carries another version's schema");
   return schema;
 }

@@ -30,5 +30,28 @@ TEST(AiredSchema, IsTakenWithoutTheFurtherRulesOfALaterRelease) {
   EXPECT_EQ(SchemaCollector().take(aired), schema_of_shares("", R"(, "price_time": "at")"));
 }
 
+TEST(AiredSchema, NamesTheOfferedReleasesOnlyAfterAllThatEarlierTerminalsRead) {
+  for (const char* rules : {R"({"price":"last"})", ""}) {
+    Schema schema = schema_of_shares("", "");
+    schema.valuation = rules;
+    schema.releases = "[1]";
+    schema.withdrawn_releases = "[2]";
+    Bytes stored;
+    Writer out(stored);
+    write_schema(out, schema);
+    Reader from_disk(stored);
+    EXPECT_EQ(read_schema(from_disk), schema);
+
+    const SchemaPart aired = whole_schema(schema);
+    const Schema heard = SchemaCollector().take(aired).value();
+    EXPECT_EQ(heard.releases + heard.withdrawn_releases, "[1]");
+    Reader earlier(aired.bytes);
+    const Schema known = read_schema(earlier);
+    EXPECT_EQ(known.releases, "");
+    EXPECT_EQ(known.valuation, *rules == '\0' ? "{}" : rules);
+    EXPECT_EQ(earlier.text(), "{}");
+  }
+}
+
 }  // namespace
 }  // namespace kestrel::wire
