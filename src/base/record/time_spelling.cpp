@@ -185,7 +185,7 @@ bool starts_with_iso_date(std::string_view text) {
 }
 
 std::string utc_offset_of(const Schema& schema) {
-  if (schema.import.empty()) return "Z";
+  if (schema.import.find("utc_offset") == std::string::npos) return "Z";  // Each valuation asks.
   const nlohmann::ordered_json offset = parse_schema_object(schema.import)["utc_offset"];
   return offset.is_string() && !offset.get<std::string>().empty() ? offset.get<std::string>() : "Z";
 }
