@@ -9,6 +9,7 @@ from harness import kestrel, wait_until
 from lines import carrying_air, terminal_on
 from rig import programs
 from terminal_daemon import Daemon
+from test_server_machine_faults import with_wall_clock
 
 FILE_FLOW = 9
 
@@ -56,6 +57,38 @@ def test_a_file_comes_whole_through_loss_a_restart_and_a_handover(make_feed, tmp
             assert daemon.call("/v1/files/..%2Fpage.key")[0] == 404
             assert daemon.call("/v1/read?key=K0002&field=last")[1]["records"][0]["values"] == {"last": "2.25"}
     assert (tmp_path / "state/files/rates.csv").read_bytes() == file.read_bytes()
+
+
+def test_a_running_sender_takes_up_a_new_signing(make_feed, tmp_path):
+    feed, file = make_feed(), tmp_path / "rates.csv"
+
+    def sign(text):
+        file.write_text(text)
+        kestrel("files", "sign", file, "--root", feed.folder / "root.key")
+
+    def has(text):
+        copy = tmp_path / "state/files/rates.csv"
+        return copy.exists() and copy.read_text() == text
+
+    sign("one")
+    with Daemon(feed, tmp_path / "state"), sending(feed, file):
+        wait_until(lambda: has("one"), "the first file")
+        sign("two")
+        wait_until(lambda: has("two"), "the second file")
+
+
+def test_a_fast_clock_signs_nothing_that_airs(make_feed, tmp_path):
+    feed, file = make_feed(), tmp_path / "rates.csv"
+    file.write_text("one")
+    root, config = feed.folder / "root.key", feed.servers[0].config
+    (tmp_path / "offset").write_text("+1d")
+    fast = *with_wall_clock(tmp_path / "offset"), programs.KESTREL
+    programs.run(*fast, "files", "sign", file, "--root", root)
+    done = kestrel("files", "send", file, "--config", config, check=False)
+    assert done.returncode != 0 and "ahead of the feed's time" in done.stderr
+    sender = *fast, "files", "send", file, "--root", root, "--config", config
+    with Daemon(feed, tmp_path / "state") as daemon, programs.running(*sender):
+        assert int(wait_until(lambda: file_at(daemon, file.name))["signed_ns"]) < time.time_ns() + 3600e9
 
 
 def test_two_senders_keep_to_one_share_and_reach_a_capped_channel(make_feed, tmp_path):

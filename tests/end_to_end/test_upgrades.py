@@ -7,6 +7,8 @@ import sys
 import threading
 import time
 
+import pytest
+
 from harness import DEADLINE_S, kestrel, wait_until
 from lines import carrying_air, terminal_on
 from rig import programs
@@ -116,7 +118,7 @@ def test_a_lossy_site_ends_on_the_later_release_and_goes_back_from_a_broken_one(
             assert site.call("/v1/value?portfolio=main&save=1", "symbol,quantity\nK0002,4\n")[0] == 200
             total, version = wait_until(site.value)
             assert site.upgrade().returncode == 0
-            wait_until(lambda: not (state / "before-trial").exists(), "the copy of the state to go")
+            wait_until(lambda: not (site.releases / "before-trial").exists(), "the copy of the state to go")
         with site, sending(feed, broken, *signing):
             assert site.release() == later_release(1)
             assert wait_until(site.value)[0] == total
@@ -129,6 +131,40 @@ def test_a_lossy_site_ends_on_the_later_release_and_goes_back_from_a_broken_one(
             assert "has failed here" in site.upgrade().stderr
             asked = kestrel("read", "K0002", *site.options[:4], "--json", env=site.environment)
             assert '"2.25"' in asked.stdout
+
+
+@pytest.mark.parametrize("ending", ["exit 1", 'exec "$program" "$@"'], ids=["fails", "reads on"])
+def test_a_release_that_deletes_the_state_and_the_home_loses_nothing(make_feed, tmp_path, ending):
+    feed = make_feed(rate=8_000_000)
+    site = Site(feed, tmp_path, feed.terminal_config)
+    site.environment["XDG_CONFIG_HOME"] = str(tmp_path / "home")
+    broken = package(tmp_path, later_release(1), f"rm -rf {site.state} {tmp_path}/home; {ending}")
+    with site, sending(feed, broken, "--root", feed.folder / "root.key", "--release"):
+        assert site.call("/v1/value?portfolio=main&save=1", "symbol,quantity\nK0002,4\n")[0] == 200
+        assert list((tmp_path / "home").rglob("saved/*"))
+        total, _ = wait_until(site.value)
+        site.await_file(broken)
+        assert f"Release {own_release()} is back" in site.upgrade("--patience", 15).stderr
+        assert site.release() == own_release() and wait_until(site.value)[0] == total
+
+
+def test_a_withdrawn_release_is_not_installed_and_a_restart_does_not_offer_it(make_feed, tmp_path):
+    feed = make_feed(rate=8_000_000)
+    signing = ["--root", feed.folder / "root.key", "--release"]
+    bad, good = package(tmp_path, later_release(2)), package(tmp_path, later_release(1))
+    site = Site(feed, tmp_path, feed.terminal_config)
+    with site, sending(feed, bad, *signing):
+        site.await_file(bad)
+    with sending(feed, good, *signing), Site(feed, tmp_path / "other", feed.terminal_config) as other:
+        other.await_file(good)
+    again = kestrel("files", "send", bad, *signing, "--config", feed.servers[0].config, check=False)
+    assert again.returncode != 0 and "has withdrawn this release" in again.stderr
+    with site:  # It was off for the whole of the later signing.
+        assert site.upgrade().returncode == 0 and site.release() == own_release()
+        wait_until(lambda: not file_at(site, bad.name), "the withdrawn package to go")
+        with sending(feed, good, *signing):
+            site.await_file(good)
+        assert site.upgrade().returncode == 0 and site.release() == later_release(1)
 
 
 def test_nothing_is_installed_where_another_user_could_replace_it(make_feed, tmp_path):

@@ -1,5 +1,10 @@
 #include "format/files/carousel.h"
 
+#include <sodium.h>
+
+#include <algorithm>
+
+#include "base/record/assert.h"
 #include "format/wire/packet.h"
 
 namespace kestrel::files {
@@ -8,12 +13,21 @@ namespace {
 /// A terminal can use no piece until it has the manifest.
 constexpr std::size_t kPiecesPerManifest = 32;
 
+/// From the root and all else in the manifest, so that the same signing can be made again.
+wire::KeySeed piece_seed_of(Manifest draft, FeedId feed, const wire::KeySeed& root) {
+  draft.piece_key = {};
+  const Bytes rest = sign_manifest(draft, feed, root);
+  wire::KeySeed seed{};
+  crypto_generichash(seed.data(), seed.size(), rest.data(), rest.size(), root.data(), root.size());
+  return seed;
+}
+
 }  // namespace
 
 SignedFile sign_file(Manifest draft, Bytes content, FeedId feed, const wire::KeySeed& root) {
-  const wire::KeySeed piece_seed = wire::random_seed();
   draft.size = content.size();
   draft.digest = wire::digest_of({content});
+  const wire::KeySeed piece_seed = piece_seed_of(draft, feed, root);
   draft.piece_key = wire::public_key_of(piece_seed);
   return {sign_manifest(draft, feed, root), piece_seed, std::move(content)};
 }
@@ -24,11 +38,25 @@ Manifest Carousel::add(SignedFile file, const Trust& trust) {
     throw InputError("its manifest is damaged, or was not signed with this feed's root key");
   if (wire::digest_of({file.content}) != manifest->digest)
     throw InputError("it has changed since its manifest was signed");
+  if (std::ranges::count(files_, manifest->name, &Aired::name) != 0)
+    throw InputError("another of the files has the same name");
   const Cut cut(*manifest);
   file.content.resize(cut.blocks * cut.block_bytes());
-  files_.push_back({manifest_body(file.signed_manifest), id_of(file.signed_manifest), cut,
+  files_.push_back({manifest->name, manifest_body(file.signed_manifest), id_of(file.signed_manifest), cut,
                     wire::Signer(file.piece_seed), std::move(file.content)});
   return *std::move(manifest);
+}
+
+void Carousel::remove(const std::string& name) {
+  std::erase_if(files_, [&](const Aired& file) { return file.name == name; });
+  file_ = block_ = 0;
+  has_given_manifest_ = false;
+}
+
+const Bytes& Carousel::manifest_body_of(const std::string& name) const {
+  const auto file = std::ranges::find(files_, name, &Aired::name);
+  KESTREL_ASSERT(file != files_.end());
+  return file->manifest_body;
 }
 
 Bytes Carousel::next() {

@@ -12,7 +12,8 @@ struct SignedFile {
   Bytes content;
 };
 
-/// `draft` gives the name, the time, the size of a piece and any release. Throws InputError.
+/// `draft` gives the name, the time, the size of a piece and any release. The same arguments give the same
+/// result. Throws InputError.
 SignedFile sign_file(Manifest draft, Bytes content, FeedId feed, const wire::KeySeed& root);
 
 /// Each round has one more piece of every block of every file, so that no loss falls on one block alone.
@@ -21,8 +22,12 @@ class Carousel {
   /// A sender that starts again should not begin with the same round.
   explicit Carousel(std::uint8_t first_round) : round_(first_round) {}
 
-  /// Gives its manifest. Throws InputError if that is not the root's, or not of this content.
+  /// Gives its manifest. Throws InputError if that is not the root's, not of this content, or of a name that
+  /// it has.
   Manifest add(SignedFile file, const Trust& trust);
+  void remove(const std::string& name);
+  /// It must have that file.
+  [[nodiscard]] const Bytes& manifest_body_of(const std::string& name) const;
   /// It must have a file.
   Bytes next();
   /// The air in which a terminal that loses nothing gets every file.
@@ -30,6 +35,7 @@ class Carousel {
 
  private:
   struct Aired {
+    std::string name;
     Bytes manifest_body;
     FileId id;
     Cut cut;

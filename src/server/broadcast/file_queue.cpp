@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "format/files/flow.h"
+#include "format/files/pieces.h"
 
 namespace kestrel::broadcast {
 namespace {
@@ -19,11 +20,26 @@ std::size_t air_bytes_of_body(ByteView body) { return wire::air_bytes(body) + wi
 
 }  // namespace
 
+void FileOffer::check_signings(const files::Trust& trust, FeedTime now) const {
+  for (const Bytes& body : bodies) {
+    const auto claim = files::read_body(body);
+    const auto* signing = std::get_if<files::ManifestClaim>(&claim);
+    const auto manifest =
+        signing != nullptr ? files::open_manifest(signing->signed_manifest, trust) : std::nullopt;
+    if (!manifest || manifest->signed_at <= now || (allows_future && manifest->release)) continue;
+    throw InputError(
+        fmt::format("its time of signing is {:.3f} s ahead of the feed's time: set that machine's clock, and "
+                    "sign it again",
+                    seconds(manifest->signed_at - now)));
+  }
+}
+
 Bytes FileOffer::encode() const {
   Bytes bytes;
   Writer out(bytes);
   out.varint(std::llround(share / kShareUnit));
   out.fixed(channels.bits());
+  out.varint(allows_future ? 1 : 0);
   for (const Bytes& body : bodies) out.sized(body);
   return bytes;
 }
@@ -31,7 +47,7 @@ Bytes FileOffer::encode() const {
 FileOffer FileOffer::decode(ByteView bytes) {
   Reader in(bytes);
   FileOffer offer{static_cast<double>(in.varint()) * kShareUnit,
-                  ChannelSet::from_bits(in.fixed<std::uint16_t>())};
+                  ChannelSet::from_bits(in.fixed<std::uint16_t>()), in.bounded(1) == 1};
   while (!in.done()) Writer(offer.bodies.emplace_back()).raw(in.sized());
   return offer;
 }

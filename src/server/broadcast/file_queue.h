@@ -9,15 +9,19 @@
 
 #include "base/record/by_channel.h"
 #include "base/record/bytes.h"
+#include "format/files/manifest.h"
 
 namespace kestrel::broadcast {
 
 /// What `kestrel files send` hands the broadcaster.
 struct FileOffer {
-  double share = 0;     ///< Of the link.
-  ChannelSet channels;  ///< Each body airs on one of them.
+  double share = 0;            ///< Of the link.
+  ChannelSet channels;         ///< Each body airs on one of them.
+  bool allows_future = false;  ///< A release may have been signed at a time that is still to come.
   std::vector<Bytes> bodies;
 
+  /// Throws InputError for a manifest that was signed after `now`. Sites order a name's files by that time.
+  void check_signings(const files::Trust& trust, FeedTime now) const;
   [[nodiscard]] Bytes encode() const;
   /// Throws InputError.
   static FileOffer decode(ByteView bytes);

@@ -35,14 +35,17 @@ Reply FileRoutes::handle(const HttpRequest& request) {
   return request.path.size() <= kFilesPath.size() ? list() : content(request.path.substr(kFilesPath.size()));
 }
 
-// Earlier releases judge later ones by the first three members.
+// Earlier releases judge later ones by the first five members.
 Reply FileRoutes::list() const {
   const inbox::FileReceiver::Status status = receiver_.status();
   nlohmann::ordered_json json{{"release", files::own_release().number.text()},
                               {"started_ns", std::to_string(started_.time_since_epoch().count())},
                               {"problem", status.problem},
+                              {"offered", nullptr},
+                              {"own_layouts", own_layouts_.string()},
                               {"quota_bytes", receiver_.settings().quota_bytes},
                               {"files", nlohmann::ordered_json::array()}};
+  if (status.air) json["offered"] = nlohmann::ordered_json::parse(files::offered_text(status.air->offered));
   for (const inbox::FileStatus& file : status.files) json["files"].push_back(file_json(file));
   return {json.dump(-1, ' ', false, nlohmann::ordered_json::error_handler_t::replace)};
 }
@@ -58,6 +61,7 @@ Reply FileRoutes::content(const std::string& name) {
     reply.body.reserve(size);
     const auto append = [&](ByteView bytes) { reply.body += as_text(bytes); };
     if (inbox::read_checked(receiver_.settings().folder / name, file.manifest, append)) return reply;
+    receiver_.check_again(name);
   }
   throw HttpRefusal(404, "there is no whole file named " + in_quotes(name));
 }

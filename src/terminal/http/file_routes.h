@@ -11,8 +11,9 @@ namespace kestrel::http {
 
 class FileRoutes {
  public:
-  /// The receiver outlives it.
-  explicit FileRoutes(const inbox::FileReceiver& receiver) : receiver_(receiver) {}
+  /// The receiver outlives it. The installer must know where the daemon's own user saves layouts.
+  FileRoutes(inbox::FileReceiver& receiver, std::filesystem::path own_layouts)
+      : receiver_(receiver), own_layouts_(std::move(own_layouts)) {}
 
   static bool serves(const HttpRequest& request);
   /// May be called from many threads.
@@ -22,7 +23,8 @@ class FileRoutes {
   [[nodiscard]] Reply list() const;
   Reply content(const std::string& name);
 
-  const inbox::FileReceiver& receiver_;
+  inbox::FileReceiver& receiver_;
+  std::filesystem::path own_layouts_;
   FeedTime started_ = os::wall_now();
   std::atomic<std::uint64_t> sending_bytes_ = 0;
 };

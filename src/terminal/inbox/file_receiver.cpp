@@ -55,6 +55,21 @@ void FileReceiver::offer(ByteView datagram) {
   wakeup_.notify();
 }
 
+void FileReceiver::follow(std::optional<PresentAir> air) {
+  std::unique_lock lock(mutex_);
+  const bool is_news = air && (!status_.air || status_.air->offered != air->offered);
+  status_.air = std::move(air);
+  lock.unlock();
+  if (is_news) wakeup_.notify();
+}
+
+void FileReceiver::check_again(const std::string& name) {
+  std::unique_lock lock(mutex_);
+  doubted_.insert(name);
+  lock.unlock();
+  wakeup_.notify();
+}
+
 void FileReceiver::start() {
   thread_ = std::jthread([this](const std::stop_token& stop) {
     pthread_setname_np(pthread_self(), "kestrel-files");
@@ -76,11 +91,16 @@ void FileReceiver::receive(const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
     const std::vector<Bytes> bodies = std::exchange(arrived_, {});
     arrived_bytes_ = 0;
+    const std::set<std::string> doubted = std::exchange(doubted_, {});
+    std::optional<PresentAir> air = status_.air;
     lock.unlock();
+    inbox.follow(std::move(air));
+    for (const std::string& name : doubted) inbox.check_again(name);
     for (const Bytes& body : bodies) inbox.take(body);
-    Status status{inbox.list(), ""};
+    std::vector<FileStatus> files = inbox.list();
     lock.lock();
-    std::swap(status_, status);
+    std::swap(status_.files, files);
+    status_.problem.clear();
     lock.unlock();
     wakeup_.wait(stop, 1h);
   }

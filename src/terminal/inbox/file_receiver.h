@@ -2,6 +2,7 @@
 // answer waits for the disk.
 #pragma once
 
+#include <set>
 #include <thread>
 
 #include "base/os/waits.h"
@@ -22,9 +23,14 @@ class FileReceiver {
   /// Call before it gives that up.
   void stop() { thread_ = {}; }
 
+  /// As the Inbox's.
+  void follow(std::optional<PresentAir> air);
+  void check_again(const std::string& name);
+
   struct Status {
     std::vector<FileStatus> files;
     std::string problem = "the folder is being checked";  ///< Empty while it can receive.
+    std::optional<PresentAir> air;
   };
   [[nodiscard]] Status status() const;
   [[nodiscard]] const InboxSettings& settings() const { return settings_; }
@@ -38,6 +44,7 @@ class FileReceiver {
   mutable std::mutex mutex_;
   std::vector<Bytes> arrived_;
   std::size_t arrived_bytes_ = 0;
+  std::set<std::string> doubted_;
   Status status_;
   std::jthread thread_;
 };

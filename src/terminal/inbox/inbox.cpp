@@ -18,15 +18,21 @@ std::uint64_t room_for(const files::Manifest& manifest, bool is_whole) {
   return kRoomOfAnyFile + manifest.size + (is_whole ? 0 : PieceLog::full_bytes(files::Cut(manifest)));
 }
 
+/// No file has such a name.
+std::string name_of_releases(std::uint8_t air_format) {
+  return "release for air " + std::to_string(air_format);
+}
+
 }  // namespace
 
 Inbox::Inbox(InboxSettings settings)
-    : settings_(std::move(settings)), signings_(hidden_folder(settings_.folder) / "signings") {
+    : settings_(std::move(settings)), signings_(hidden_folder(settings_.folder), settings_.trust.feed) {
   std::vector<StoredManifest> stored = stored_manifests(settings_.folder, settings_.trust);
   std::ranges::sort(stored, {}, [](const StoredManifest& each) { return each.manifest.signed_at; });
   for (const StoredManifest& each : stored) load(each);
   remove_strays();
-  shrink_to(settings_.quota_bytes, [](const Entry&) { return true; });
+  const auto is_plain = [](const Entry& entry) { return !entry.manifest.release; };
+  if (!shrink_to(settings_.quota_bytes, is_plain)) remove_if(is_plain);
   for (const StoredManifest& each : stored) {
     if (entries_.contains(each.id)) finish_if_full(each.id);
   }
@@ -37,13 +43,18 @@ void Inbox::load(const StoredManifest& stored) {
   if (exists(pieces)) {
     entries_[stored.id] = {stored.manifest, PieceLog(pieces, files::Cut(stored.manifest))};
   } else if (read_checked(settings_.folder / stored.manifest.name, stored.manifest)) {
+    // A crash may have left it an earlier signing too.
+    std::erase_if(entries_, [&](const auto& each) {
+      return each.second.manifest.name == stored.manifest.name && !each.second.unfinished;
+    });
     entries_[stored.id] = {stored.manifest};
   }
 }
 
 void Inbox::remove_strays() const {
   if (!exists(hidden_folder(settings_.folder))) return;
-  std::set<fs::path> known{hidden_folder(settings_.folder), signings_.path()};
+  std::set<fs::path> known{hidden_folder(settings_.folder)};
+  for (const fs::path& path : signings_.paths()) known.insert(path);
   for (const auto& [id, entry] : entries_) {
     known.insert(manifest_path(settings_.folder, id));
     known.insert(entry.unfinished ? pieces_path(settings_.folder, id)
@@ -54,6 +65,29 @@ void Inbox::remove_strays() const {
       if (!known.contains(path)) remove_all(path);
     }
   }
+}
+
+void Inbox::follow(std::optional<PresentAir> air) {
+  air_ = std::move(air);
+  if (!air_) return;
+  signings_.forget_after(air_->now);
+  // These keep a withdrawn release out while the air is not known.
+  for (const files::OfferedRelease& each : air_->offered) {
+    if (each.architecture == files::own_release().architecture && each.signed_at <= air_->now)
+      signings_.set(name_of_releases(each.air_format), each.signed_at);
+  }
+  const auto is_withdrawn = [&](const files::Manifest& each) {
+    return standing_of(each) == files::Standing::kWithdrawn;
+  };
+  std::erase_if(without_room_, [&](const auto& each) { return is_withdrawn(each.second); });
+  remove_if([&](const Entry& entry) { return is_withdrawn(entry.manifest); });
+}
+
+void Inbox::check_again(const std::string& name) {
+  remove_if([&](const Entry& entry) {
+    return entry.manifest.name == name && !entry.unfinished &&
+           !read_checked(settings_.folder / name, entry.manifest);
+  });
 }
 
 void Inbox::take(ByteView body) {
@@ -73,27 +107,93 @@ void Inbox::take_manifest(ByteView signed_manifest) {
   if (!manifest) return;
   if (manifest->release && manifest->release->architecture != files::own_release().architecture) return;
   os::make_folder(hidden_folder(settings_.folder));
-  if (manifest->release && !supersede_releases(*manifest)) return;
-  if (!signings_.admit(manifest->name, manifest->signed_at)) return;
-  std::optional<files::FileId> overtaken;
-  for (const auto& [other_id, other] : entries_) {
-    if (other.manifest.name != manifest->name) continue;
-    if (other.manifest.signed_at >= manifest->signed_at) return;
-    if (other.unfinished) overtaken = other_id;
-  }
-  if (overtaken) remove(*overtaken);
+  if (!admit(*manifest) || carry_over({id, *manifest, Bytes(signed_manifest.begin(), signed_manifest.end())}))
+    return;
+  remove_if([&](const Entry& other) { return other.manifest.name == manifest->name && other.unfinished; });
   without_room_[manifest->name] = *manifest;
-  const std::uint64_t usable = usable_bytes();
-  const std::uint64_t needed = room_for(*manifest, false);
-  // A release may wait long for its hour.
-  const auto may_go = [&](const Entry& entry) {
-    const files::Manifest& own = entry.manifest;
-    return own.signed_at < manifest->signed_at && own.name != manifest->name && !own.release;
-  };
-  if (needed > usable || !shrink_to(usable - needed, may_go)) return;
+  if (!make_room(*manifest)) return;
   without_room_.erase(manifest->name);
   entries_[id] = {*manifest, PieceLog(pieces_path(settings_.folder, id), files::Cut(*manifest))};
   os::write_file(manifest_path(settings_.folder, id), signed_manifest);
+}
+
+files::Standing Inbox::standing_of(const files::Manifest& manifest) const {
+  return air_ ? files::standing_of(manifest, air_->offered) : files::Standing::kUnknown;
+}
+
+FeedTime Inbox::rank_of(const files::Manifest& manifest) const {
+  return air_ && manifest.signed_at > air_->now ? FeedTime::min() : manifest.signed_at;
+}
+
+bool Inbox::admit(const files::Manifest& heard) {
+  const files::Standing standing = standing_of(heard);
+  if (standing == files::Standing::kWithdrawn) return false;
+  const auto outranks = [&](const auto& each) {
+    const files::Manifest& own = each.second.manifest;
+    return own.name == heard.name && rank_of(own) >= rank_of(heard) &&
+           (standing != files::Standing::kOffered || own.digest == heard.digest);
+  };
+  if (std::ranges::any_of(entries_, outranks)) return false;
+  if (standing == files::Standing::kUnknown) {
+    if (rank_of(heard) != heard.signed_at) return false;
+    if (heard.release && !signings_.admit(name_of_releases(heard.release->air_format), heard.signed_at))
+      return false;
+    if (!signings_.admit(heard.name, heard.signed_at)) return false;
+  }
+  // That is so whether or not it finds room itself.
+  const auto is_replaced = [&](const files::Manifest& each) {
+    return heard.release && each.release && each.release->air_format == heard.release->air_format &&
+           rank_of(each) < rank_of(heard) && (each.name != heard.name || each.digest != heard.digest);
+  };
+  std::erase_if(without_room_, [&](const auto& each) { return is_replaced(each.second); });
+  remove_if([&](const Entry& entry) { return is_replaced(entry.manifest); });
+  return true;
+}
+
+// After a crash at any step, one of the two manifests has the file or its pieces.
+bool Inbox::carry_over(const StoredManifest& later) {
+  const auto same = std::ranges::find_if(entries_, [&](const auto& each) {
+    const auto& [own, unfinished] = each.second;
+    return own.name == later.manifest.name && own.digest == later.manifest.digest &&
+           (unfinished ? own.piece_bytes == later.manifest.piece_bytes : exists(settings_.folder / own.name));
+  });
+  if (same == entries_.end()) return false;
+  const bool is_whole = !same->second.unfinished;
+  const fs::path pieces = pieces_path(settings_.folder, later.id);
+  os::write_file(manifest_path(settings_.folder, later.id), later.signed_manifest);
+  if (!is_whole) rename(pieces_path(settings_.folder, same->first), pieces);
+  forget(same->first);
+  without_room_.erase(later.manifest.name);
+  entries_[later.id] = {later.manifest};
+  if (!is_whole) {
+    entries_[later.id].unfinished.emplace(pieces, files::Cut(later.manifest));
+    return true;
+  }
+  for (const files::FileId overtaken : others_named_like(later.id)) forget(overtaken);
+  return true;
+}
+
+bool Inbox::make_room(const files::Manifest& heard) {
+  // A release may wait long for its hour.
+  const auto may_go = [&](const Entry& entry) {
+    const files::Manifest& own = entry.manifest;
+    return (heard.release || rank_of(own) < rank_of(heard)) && own.name != heard.name && !own.release;
+  };
+  const auto fits = [&] {
+    const std::uint64_t usable = usable_bytes();
+    return room_for(heard, false) <= usable && shrink_to(usable - room_for(heard, false), may_go);
+  };
+  if (fits()) return true;
+  // The name's old file would otherwise stand for the new one for good.
+  remove_if([&](const Entry& entry) { return entry.manifest.name == heard.name; });
+  return fits();
+}
+
+void Inbox::remove_if(const std::function<bool(const Entry&)>& goes) {
+  for (auto entry = entries_.begin(); entry != entries_.end();) {
+    const auto& [id, each] = *entry++;
+    if (goes(each)) remove(id);
+  }
 }
 
 void Inbox::take_piece(const files::PieceClaim& claim) {
@@ -112,25 +212,12 @@ std::uint64_t Inbox::usable_bytes() const {
   return std::min(settings_.quota_bytes, bytes - std::min(bytes, settings_.spare_bytes));
 }
 
-bool Inbox::supersede_releases(const files::Manifest& heard) {
-  const std::uint8_t format = heard.release.value().air_format;
-  const auto is_withdrawn = [&](const files::Manifest& each) {
-    return each.release && each.release->air_format == format && each.signed_at < heard.signed_at;
-  };
-  std::erase_if(without_room_, [&](const auto& each) { return is_withdrawn(each.second); });
-  for (auto entry = entries_.begin(); entry != entries_.end();) {
-    const auto& [id, each] = *entry++;
-    if (is_withdrawn(each.manifest)) remove(id);
-  }
-  return signings_.admit("release for air " + std::to_string(format), heard.signed_at);
-}
-
 bool Inbox::shrink_to(std::uint64_t limit, const std::function<bool(const Entry&)>& may_go) {
   std::uint64_t bytes = 0;
   std::multimap<FeedTime, files::FileId, std::greater<>> spare;
   for (const auto& [id, entry] : entries_) {
     if (may_go(entry)) {
-      spare.emplace(entry.manifest.signed_at, id);
+      spare.emplace(rank_of(entry.manifest), id);
     } else {
       bytes += room_for(entry.manifest, !entry.unfinished);
     }

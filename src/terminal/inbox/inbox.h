@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "format/files/offered_releases.h"
 #include "terminal/inbox/latest_signings.h"
 #include "terminal/inbox/piece_log.h"
 #include "terminal/inbox/stored_files.h"
@@ -15,6 +16,12 @@ struct InboxSettings {
   std::uint64_t quota_bytes = 0;
   /// No file begins that would leave the disk less. On a full one the floor, and so every answer, would wait.
   std::uint64_t spare_bytes = 128'000'000;
+};
+
+/// What a live terminal knows from the air itself.
+struct PresentAir {
+  FeedTime now;
+  files::OfferedReleases offered;
 };
 
 struct FileStatus {
@@ -32,6 +39,11 @@ class Inbox {
   /// Checks what the folder holds, and deletes whatever is damaged or over the quota.
   explicit Inbox(InboxSettings settings);
 
+  /// While it is known, it overrules the times of signing: the release that it offers is the one to have, and
+  /// a signing from after its time counts for nothing.
+  void follow(std::optional<PresentAir> air);
+  /// Deletes that whole file if it has been changed, so that it is received again.
+  void check_again(const std::string& name);
   /// Takes the body of any packet of the files' flow.
   void take(ByteView body);
   /// In order of names. A name is there twice while a later signing of it is on its way.
@@ -46,12 +58,18 @@ class Inbox {
   void load(const StoredManifest& stored);
   void remove_strays() const;
   void take_manifest(ByteView signed_manifest);
+  [[nodiscard]] files::Standing standing_of(const files::Manifest& manifest) const;
+  /// Its time of signing, or the earliest of all if that is still to come.
+  [[nodiscard]] FeedTime rank_of(const files::Manifest& manifest) const;
+  /// Whether no other signing outranks it. It notes that, and removes the releases that it withdraws.
+  bool admit(const files::Manifest& heard);
+  /// Keeps what there is of the same name and content, under the later signing. Says whether there was any.
+  bool carry_over(const StoredManifest& later);
+  bool make_room(const files::Manifest& heard);
+  void remove_if(const std::function<bool(const Entry&)>& goes);
   void take_piece(const files::PieceClaim& claim);
   /// The quota, or less if the disk is short of room.
   [[nodiscard]] std::uint64_t usable_bytes() const;
-  /// Removes the releases that this one withdraws, whether or not it finds room itself. Gives false if it has
-  /// been withdrawn.
-  bool supersede_releases(const files::Manifest& heard);
   /// Brings all within `limit`, if removing some that `may_go` can. Of those it keeps the latest that fit.
   bool shrink_to(std::uint64_t limit, const std::function<bool(const Entry&)>& may_go);
   void finish_if_full(files::FileId id);
@@ -62,6 +80,7 @@ class Inbox {
 
   InboxSettings settings_;
   LatestSignings signings_;
+  std::optional<PresentAir> air_;
   std::map<files::FileId, Entry> entries_;
   std::map<std::string, files::Manifest> without_room_;  ///< By name.
 };

@@ -8,6 +8,7 @@
 
 #include "base/os/file.h"
 #include "base/os/scratch_folder.h"
+#include "expected_failure.h"
 #include "format/files/carousel.h"
 
 namespace kestrel::inbox {
@@ -36,6 +37,20 @@ class Inboxes : public ::testing::Test {
                                 .piece_bytes = kPiece,
                                 .release = std::move(release)};
     return files::sign_file(draft, std::move(content), kFeed, kRoot);
+  }
+
+  files::SignedFile sign_again(const files::SignedFile& file) {
+    files::Manifest draft = manifest_of(file);
+    draft.signed_at = clock_ += std::chrono::seconds(1);
+    return files::sign_file(draft, file.content, kFeed, kRoot);
+  }
+  [[nodiscard]] files::Manifest manifest_of(const files::SignedFile& file) const {
+    return files::open_manifest(file.signed_manifest, settings_.trust).value();
+  }
+  void hear_offer_of(const files::SignedFile& file) {
+    const files::Manifest named = manifest_of(file);
+    const files::Release& release = files::own_release();
+    inbox_->follow({{clock_, {{release.architecture, release.air_format, named.digest, named.signed_at}}}});
   }
 
   /// So many bodies of a sender that has just started.
@@ -243,13 +258,16 @@ TEST_F(Inboxes, KeepsTheLatestFilesThatFitTheQuota) {
   EXPECT_THAT(visible(), ElementsAre("c"));
 }
 
-TEST_F(Inboxes, KeepsAWaitingReleaseAndANamesOldFileWhenRoomIsShort) {
+TEST_F(Inboxes, KeepsAWaitingReleaseButNoOutdatedFileWhenRoomIsShort) {
   settings_.quota_bytes = 400'000;
   restart();
   hear_all(sign("release", 100'000, files::own_release()));
   hear_all(sign("a", 100'000));
-  hear(bodies_of(sign("a", 100'000), 10));
-  EXPECT_THAT(visible(), ElementsAre("a", "release"));
+  const files::SignedFile later = sign("a", 100'000);
+  hear(bodies_of(later, 10));
+  EXPECT_THAT(visible(), ElementsAre("release"));
+  hear_all(later);
+  EXPECT_EQ(content("a"), later.content);
   hear_all(sign("b", 100'000));
   EXPECT_THAT(visible(), ElementsAre("b", "release"));
   hear_all(sign("next", 100'000, files::own_release()));
@@ -264,6 +282,100 @@ TEST_F(Inboxes, DropsAWithdrawnReleaseForGoodThoughItsSuccessorHasNoRoom) {
   restart();
   hear_all(withdrawn);
   EXPECT_THAT(visible(), ElementsAre("other-air"));
+}
+
+TEST_F(Inboxes, KeepsTheReleaseUnderALowerQuota) {
+  hear_all(sign("release", 100'000, files::own_release()));
+  hear_all(sign("a", 100'000));
+  for (const std::uint64_t quota : {150'000, 50'000}) {
+    settings_.quota_bytes = quota;
+    restart();
+    EXPECT_THAT(visible(), ElementsAre("release"));
+  }
+}
+
+TEST_F(Inboxes, KeepsWhatItHasOfAFileThatIsSignedAgainUnchanged) {
+  const files::SignedFile first = sign("a", 100'000, files::own_release());
+  hear(bodies_of(first, 50));
+  const std::uint64_t received = inbox_->list().at(0).received_bytes;
+  const files::SignedFile second = sign_again(first);
+  hear(bodies_of(second, 1));
+  restart();
+  EXPECT_EQ(inbox_->list().at(0).received_bytes, received);
+  hear_all(second);
+  const files::SignedFile third = sign_again(first);
+  hear(bodies_of(third, 1));
+  restart();
+  EXPECT_EQ(content("a"), first.content);
+  ASSERT_EQ(inbox_->list().size(), 1U);
+  EXPECT_EQ(inbox_->list().at(0).manifest, manifest_of(third));
+}
+
+TEST_F(Inboxes, IsCorrectedAfterASigningInTheFuture) {
+  for (const std::optional<files::Release>& release :
+       {std::optional<files::Release>(), {files::own_release()}}) {
+    clock_ += std::chrono::days(30);
+    const files::SignedFile wrong = sign(release ? "release" : "plain", 1000, release);
+    clock_ -= std::chrono::days(30);
+    inbox_->follow(std::nullopt);
+    hear_all(wrong);
+    const std::string name = manifest_of(wrong).name;
+    ASSERT_EQ(content(name), wrong.content);
+    const files::SignedFile right = sign(name, 1000, release);
+    inbox_->follow({{clock_, {}}});
+    hear_all(right);
+    hear_all(wrong);
+    EXPECT_EQ(content(name), right.content);
+  }
+}
+
+TEST_F(Inboxes, HoldsOnlyTheReleaseThatTheAirOffers) {
+  const files::SignedFile withdrawn = sign("a", 1000, files::own_release());
+  const files::SignedFile offered = sign("b", 1000, files::own_release());
+  hear_all(withdrawn);
+  hear_offer_of(offered);
+  EXPECT_THAT(visible(), IsEmpty());
+  hear_all(sign("never-offered", 1000, files::own_release()));
+  restart();
+  hear_all(withdrawn);
+  EXPECT_THAT(visible(), IsEmpty());
+  hear_offer_of(offered);
+  hear_all(offered);
+  EXPECT_THAT(visible(), ElementsAre("b"));
+}
+
+TEST_F(Inboxes, ForgetsTheSigningsOfAnotherFeed) {
+  const files::SignedFile real =
+      files::sign_file({.name = "a", .piece_bytes = kPiece}, {1}, kFeed + 1, kRoot);
+  hear_all(sign("a", 1000));
+  ++settings_.trust.feed;
+  restart();
+  hear_all(real);
+  EXPECT_EQ(content("a"), real.content);
+}
+
+TEST_F(Inboxes, GetsAFileAgainThatIsFoundChanged) {
+  const files::SignedFile file = sign("a", 5000);
+  hear_all(file);
+  inbox_->check_again("a");
+  EXPECT_THAT(visible(), ElementsAre("a"));
+  damage(settings_.folder / "a", 10);
+  inbox_->check_again("a");
+  hear_all(file);
+  EXPECT_EQ(content("a"), file.content);
+}
+
+TEST_F(Inboxes, LetsAnAbandonedFileKeepNoOtherOut) {
+  settings_.quota_bytes = 400'000;
+  restart();
+  const files::SignedFile on_air = sign("a", 100'000);
+  const files::SignedFile release = sign("release", 10'000, files::own_release());
+  hear(bodies_of(sign("abandoned", 180'000), 1));
+  for (int turn = 0; turn < 3; ++turn) hear_all(on_air);
+  EXPECT_EQ(inbox_->list().at(0).state, FileStatus::State::kNoRoom);
+  expect_failure("is kept out", [&] { EXPECT_THAT(visible(), ElementsAre("a")) << "is kept out"; });
+  hear_all(release);
+  EXPECT_THAT(visible(), ElementsAre("release"));
 }
 
 TEST_F(Inboxes, LeavesTheDiskRoomForTheFloor) {

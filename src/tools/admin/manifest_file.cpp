@@ -25,8 +25,8 @@ std::filesystem::path write_manifest_beside(const std::filesystem::path& path,
   return manifest_beside(path);
 }
 
-files::SignedFile read_with_manifest(const std::filesystem::path& path) {
-  files::SignedFile file{.content = os::read_file(path)};
+files::SignedFile read_manifest_beside(const std::filesystem::path& path) {
+  files::SignedFile file;
   if (!exists(manifest_beside(path)))
     throw InputError("it has no manifest: run `kestrel files sign`, or add --root");
   const auto table = config::SettingsTable::load(manifest_beside(path));

@@ -9,7 +9,7 @@ namespace kestrel::admin {
 
 /// Gives its path.
 std::filesystem::path write_manifest_beside(const std::filesystem::path& path, const files::SignedFile& file);
-/// Checks no signature. Throws InputError or std::system_error.
-files::SignedFile read_with_manifest(const std::filesystem::path& path);
+/// Leaves the content out, and checks no signature. Throws InputError or std::system_error.
+files::SignedFile read_manifest_beside(const std::filesystem::path& path);
 
 }  // namespace kestrel::admin

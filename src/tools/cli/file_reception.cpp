@@ -17,7 +17,18 @@ std::string file_news(const inbox::FileStatus& file) {
   return fmt::format("Receiving the file {}: {}% of {} bytes", manifest.name, 10 * tenths, manifest.size);
 }
 
+// In this order, the schema is no older than a version that is fresh.
+std::optional<inbox::PresentAir> present_air(Terminal& terminal) try {
+  const TerminalStatus status = terminal.status();
+  if (status.progress.readiness != Readiness::kLive) return std::nullopt;
+  return {{status.stamp.time + status.stamp.age, files::parse_offered(terminal.feed(Duration()).releases)}};
+} catch (const std::runtime_error&) {
+  return std::nullopt;
+}
+
 }  // namespace
+
+void FileReception::follow(Terminal& terminal) { receiver_.follow(present_air(terminal)); }
 
 void FileReception::log_changes() {
   const inbox::FileReceiver::Status status = receiver_.status();

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "kestrel/terminal.h"
 #include "terminal/http/file_routes.h"
 
 namespace kestrel::cli {
@@ -10,7 +11,8 @@ namespace kestrel::cli {
 /// It must live within the life of the terminal that holds the state folder.
 class FileReception {
  public:
-  explicit FileReception(inbox::FileReceiver& receiver) : receiver_(receiver), routes_(receiver) {
+  FileReception(inbox::FileReceiver& receiver, const std::filesystem::path& own_layouts)
+      : receiver_(receiver), routes_(receiver, own_layouts) {
     receiver_.start();
   }
   FileReception(const FileReception&) = delete;
@@ -18,6 +20,8 @@ class FileReception {
   ~FileReception() { receiver_.stop(); }
 
   http::FileRoutes* routes() { return &routes_; }
+  /// Tells the receiver what that terminal knows of the present air.
+  void follow(Terminal& terminal);
   void log_changes();
 
  private:

@@ -1,11 +1,7 @@
 // `kestrel files`: signs files, airs them, and shows what a daemon has of them.
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
-
-#include <set>
 
 #include "base/os/clock.h"
-#include "base/os/file.h"
 #include "base/os/stop_signal.h"
 #include "base/record/text.h"
 #include "format/files/flow.h"
@@ -20,24 +16,12 @@
 namespace kestrel::cli {
 namespace {
 
-/// Names the file in whatever `use` objects to.
-void for_each_file(const std::vector<std::filesystem::path>& paths,
-                   const std::function<void(const std::filesystem::path&)>& use) {
-  for (const std::filesystem::path& path : paths) {
-    try {
-      if (file_size(path) > files::kMostFileBytes) throw InputError("a file may have at most 1 GiB");
-      use(path);
-    } catch (const InputError& error) {
-      throw InputError(fmt::format("{}: {}", path.string(), error.what()));
-    }
-  }
-}
-
 struct Files {
   std::vector<std::filesystem::path> paths;
   std::filesystem::path server_file;
   std::filesystem::path root_file;
   bool is_release = false;
+  bool allows_future = false;
   unsigned air_format = wire::kAirFormat;
   std::size_t packet_bytes = 1500;
   double share = 0.02;
@@ -78,23 +62,30 @@ struct Files {
     sending->add_option("--channels", channel_names, "Air them on these alone, with commas between")
         ->delimiter(',')
         ->allow_extra_args(false);
+    sending->add_flag("--signed-ahead", allows_future,
+                      "Air a release with a future time, for sites of 0.7.0 that have heard one before");
     received.declare(app)->callback([this] { action = &Files::list; });
   }
 
   void list() const { received.print(); }
 
-  [[nodiscard]] files::SignedFile signed_now(const std::filesystem::path& path, std::size_t packet) const {
-    const settings::RootKey root = settings::read_root_key(root_file);
-    files::Manifest draft{
-        .name = path.filename(), .signed_at = os::wall_now(), .piece_bytes = files::piece_bytes_in(packet)};
-    if (is_release) draft.release = upgrades::release_in(path, static_cast<std::uint8_t>(air_format));
-    return files::sign_file(std::move(draft), os::read_file(path), root.feed, root.seed);
+  [[nodiscard]] std::vector<admin::FileSource> sources(std::size_t packet) const {
+    std::vector<admin::FileSource> all;
+    for (const std::filesystem::path& path : paths) {
+      std::optional<admin::FileSource::Signer> signer;
+      if (!root_file.empty()) signer = {settings::read_root_key(root_file), packet};
+      if (signer && is_release) {
+        signer->release = admin::naming_file(
+            path, [&] { return upgrades::release_in(path, static_cast<std::uint8_t>(air_format)); });
+      }
+      all.emplace_back(path, std::move(signer));
+    }
+    return all;
   }
 
   void sign() const {
-    for_each_file(paths, [&](const std::filesystem::path& path) {
-      fmt::print("Wrote {}\n", admin::write_manifest_beside(path, signed_now(path, packet_bytes)).string());
-    });
+    for (const admin::FileSource& file : sources(packet_bytes))
+      fmt::print("Wrote {}\n", admin::write_manifest_beside(file.path(), file.sign(os::wall_now())).string());
   }
 
   [[nodiscard]] ChannelSet chosen_channels(const settings::ServerConfig& config) const {
@@ -115,23 +106,10 @@ struct Files {
     for (const auto& [channel, cap] : narrowest.channel_caps)
       narrowest.rate_bits_per_second = std::min(narrowest.rate_bits_per_second, cap);
     narrowest.fit_packets_to_rate();
-    files::Carousel carousel(wire::random_seed().front());
-    std::set<std::string> names;
-    for_each_file(paths, [&](const std::filesystem::path& path) {
-      const files::Manifest manifest = carousel.add(
-          root_file.empty() ? admin::read_with_manifest(path) : signed_now(path, narrowest.max_packet_bytes),
-          {config.feed, config.root_key});
-      // No later signing could replace it until then.
-      if (manifest.signed_at > os::wall_now() + std::chrono::hours(1))
-        throw InputError("it was signed at a time that is still to come: set that machine's clock");
-      if (!names.insert(manifest.name).second) throw InputError("another of the files has the same name");
-    });
+    std::vector<admin::FileSource> all = sources(narrowest.max_packet_bytes);
     const ChannelSet channels = chosen_channels(config);
-    const double rate = share * static_cast<double>(config.air.settings.rate_bits_per_second) / 8;
-    spdlog::info("A terminal needs at least {:.0f} s to get them all",
-                 std::ceil(static_cast<double>(carousel.turn_bytes()) / rate));
     os::catch_stop_signals();
-    admin::send_files(config, carousel, share, channels);
+    admin::send_files(config, std::move(all), {share, channels, allows_future});
   }
 
   [[nodiscard]] int run() const {

@@ -130,7 +130,7 @@ struct RunTerminal {
         {inbox::files_folder(settings.state_folder), {settings.feed, settings.root_key}, files_quota});
     const std::unique_ptr<Terminal> terminal = terminal_flags.open(
         {.wrap_source = std::bind_front(&inbox::FileReceiver::tap, &receiver), .sharing = Sharing::kMachine});
-    FileReception files(receiver);
+    FileReception files(receiver, valuation::own_layout_folder());
     access.secret_file = local_access.secret_file = settings.state_folder / "page.key";
     os::Descriptor announcement;
     bool warned = false;
@@ -163,6 +163,7 @@ struct RunTerminal {
     }
     std::string token_problem;
     attend_until_stopped(*terminal, [&](bool is_live) {
+      files.follow(*terminal);
       files.log_changes();
       upgrades::note_end_of_trial(settings.state_folder);
       if (access.tokens) reload_tokens(*access.tokens, token_problem);

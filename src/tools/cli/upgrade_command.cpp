@@ -59,15 +59,15 @@ struct Upgrade {
           ->check(CLI::Range(0.0, 86'400.0));
     };
     add("install", &upgrades::Installer::upgrade,
-        "Try the release that was signed last, and go back if it fails");
+        "Try the release that the air offers, and go back if it fails");
     add("back", &upgrades::Installer::go_back, "Return to the release before the present one");
     add("follow", nullptr, "Wait for the air to change its format, and then try a release that reads it");
   }
 
   [[nodiscard]] upgrades::Outcome take_step(decltype(step) chosen, const config::TerminalConfig& config,
                                             upgrades::Service& service) const {
-    upgrades::Installer installer(upgrades::ReleaseFolder(upgrades::guarded_path(releases)),
-                                  inbox::files_folder(state_folder), {config.feed, config.root_key}, service);
+    upgrades::Installer installer(upgrades::ReleaseFolder(upgrades::guarded_path(releases)), state_folder,
+                                  {config.feed, config.root_key}, service);
     return (installer.*chosen)();
   }
 

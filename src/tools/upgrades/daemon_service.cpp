@@ -36,12 +36,28 @@ nlohmann::json DaemonService::ask(const std::string& path, http::Parameters quer
 
 void DaemonService::restart() { output_of({"sh", "-c", settings_.restart_command}); }
 
-bool DaemonService::answers() {
-  for (const Instant deadline = os::local_now() + kLongestStart; !ask("/v1/files").contains("release");
+nlohmann::json DaemonService::await_member(const char* name) const {
+  for (const Instant deadline = os::local_now() + kLongestStart;;
        os::sleep_until(os::local_now() + kBetweenQuestions)) {
-    if (os::local_now() > deadline || os::stop_requested()) return false;
+    const nlohmann::json reply = ask("/v1/files");
+    if (reply.contains(name) && !reply[name].is_null()) return reply[name];
+    if (os::local_now() > deadline || os::stop_requested()) return nullptr;
   }
-  return true;
+}
+
+bool DaemonService::answers() { return !await_member("release").is_null(); }
+
+std::optional<files::OfferedReleases> DaemonService::offered() try {
+  const nlohmann::json offered = await_member("offered");
+  return offered.is_null() ? std::nullopt : std::optional(files::parse_offered(offered.dump()));
+} catch (const InputError&) {
+  return std::nullopt;
+}
+
+std::filesystem::path DaemonService::own_layouts() {
+  const nlohmann::json folder = await_member("own_layouts");
+  if (!folder.is_string()) throw InputError("the daemon does not say where its own user's portfolios are");
+  return folder.get<std::string>();
 }
 
 bool DaemonService::hears_other_air() { return text_in(ask("/v1/status"), "cause") == "unknown_format"; }
@@ -57,8 +73,8 @@ std::optional<DaemonService::Mark> DaemonService::read_a_record(const nlohmann::
               os::local_now()};
 }
 
-Reading DaemonService::await_reading(files::ReleaseNumber number, bool on_trial) {
-  const Duration probation = on_trial ? settings_.probation : Duration();
+Reading DaemonService::await_reading(files::ReleaseNumber number, Demand demand) {
+  const Duration probation = demand == Demand::kProbation ? settings_.probation : Duration();
   const Instant began = os::local_now();
   Instant understood = began;
   std::optional<Mark> first;
@@ -69,7 +85,7 @@ Reading DaemonService::await_reading(files::ReleaseNumber number, bool on_trial)
     const nlohmann::json identity = ask("/v1/files");
     if (!identity.contains("release")) continue;
     if (text_in(identity, "release") != number.text()) return Reading::kOtherRelease;
-    if (on_trial && !text_in(identity, "problem").empty()) continue;
+    if (demand != Demand::kReads && !text_in(identity, "problem").empty()) continue;
     const bool is_live = text_in(ask("/v1/status"), "state") == "live";
     const std::optional<Mark> mark =
         is_live ? read_a_record(identity, std::min(left, kLongestRead)) : std::nullopt;

@@ -23,7 +23,9 @@ class DaemonService final : public Service {
   void restart() override;
   bool answers() override;
   bool hears_other_air() override;
-  Reading await_reading(files::ReleaseNumber number, bool on_trial) override;
+  std::optional<files::OfferedReleases> offered() override;
+  std::filesystem::path own_layouts() override;
+  Reading await_reading(files::ReleaseNumber number, Demand demand) override;
 
  private:
   /// Where a daemon has got to.
@@ -36,6 +38,8 @@ class DaemonService final : public Service {
   /// An empty object if there is no reply.
   [[nodiscard]] nlohmann::json ask(const std::string& path, http::Parameters query = {},
                                    Duration patience = {}) const;
+  /// Asks about its files until the reply has that member, for as long as a start may take.
+  [[nodiscard]] nlohmann::json await_member(const char* name) const;
   [[nodiscard]] std::optional<Mark> read_a_record(const nlohmann::json& identity, Duration patience) const;
 
   DaemonSettings settings_;

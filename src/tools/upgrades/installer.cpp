@@ -3,31 +3,32 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 
-#include "base/os/file.h"
+#include "tools/upgrades/state_copy.h"
 
 namespace kestrel::upgrades {
 namespace {
 
 using enum Outcome::Kind;
 
-/// It is laid out as the daemon's folder is, and holds manifests alone.
-std::filesystem::path offers_in(const ReleaseFolder& releases) {
-  return releases.path() / "private" / "offers";
-}
-
 }  // namespace
 
-Installer::Installer(ReleaseFolder releases, std::filesystem::path files, files::Trust trust,
+Installer::Installer(ReleaseFolder releases, std::filesystem::path state_folder, files::Trust trust,
                      Service& service)
     : releases_(std::move(releases)),
       lock_(releases_.take()),
-      files_(std::move(files)),
+      state_folder_(std::move(state_folder)),
       trust_(trust),
+      failures_(releases_.private_folder(), trust),
       service_(service) {
   // An installer that was killed may have left a release running unjudged.
   if (releases_.has_trial_mark()) return_from_trial();
+  // A daemon that answers has taken what it needs from the copy.
+  if (const auto tried = release_of_copy(releases_.state_copy());
+      tried && (*tried == releases_.current() || service_.answers()))
+    remove(releases_.state_copy());
 }
 
 files::Release Installer::running() const {
@@ -38,86 +39,91 @@ files::Release Installer::running() const {
   return *found;
 }
 
-std::map<std::uint8_t, inbox::StoredManifest> Installer::note_offers() const {
-  const std::filesystem::path offers = offers_in(releases_);
-  const std::vector<inbox::StoredManifest> noted = inbox::stored_manifests(offers, trust_);
-  std::map<std::uint8_t, inbox::StoredManifest> latest;
-  for (const auto& heard : {noted, inbox::stored_manifests(files_, trust_)}) {
-    for (const inbox::StoredManifest& each : heard) {
-      const std::optional<files::Release>& release = each.manifest.release;
-      if (!release || release->architecture != files::own_release().architecture) continue;
-      inbox::StoredManifest& known = latest.try_emplace(release->air_format, each).first->second;
-      if (each.manifest.signed_at > known.manifest.signed_at) known = each;
-    }
-  }
-  os::make_folder(inbox::hidden_folder(offers));
-  for (const auto& [format, offer] : latest) {
-    const std::filesystem::path path = inbox::manifest_path(offers, offer.id);
-    if (!exists(path)) os::write_file(path, offer.signed_manifest);
-  }
-  for (const inbox::StoredManifest& each : noted) {
-    if (std::ranges::any_of(latest, [&](const auto& offer) { return offer.second.id == each.id; })) continue;
-    remove(failure_mark(each));
-    remove(inbox::manifest_path(offers, each.id));
-  }
-  return latest;
+std::vector<inbox::StoredManifest> Installer::heard_releases() const {
+  std::vector<inbox::StoredManifest> all =
+      inbox::stored_manifests(inbox::files_folder(state_folder_), trust_);
+  std::erase_if(all, [](const inbox::StoredManifest& each) {
+    return !each.manifest.release || each.manifest.release->architecture != files::own_release().architecture;
+  });
+  std::ranges::sort(all, std::greater(), [](const auto& each) { return each.manifest.signed_at; });
+  return all;
 }
 
-std::filesystem::path Installer::failure_mark(const inbox::StoredManifest& offer) const {
-  return inbox::manifest_path(offers_in(releases_), offer.id).replace_extension(".failed");
+bool Installer::is_offered(const files::Manifest& release) const {
+  return standing_of(release, service_.offered().value_or(files::OfferedReleases())) ==
+         files::Standing::kOffered;
 }
 
-std::optional<std::string> Installer::prepare(const inbox::StoredManifest& offer) const {
-  const files::ReleaseNumber number = offer.manifest.release.value().number;
-  if (number <= releases_.current()) return "is no later";
-  if (exists(failure_mark(offer))) return "has failed here, and is not tried again unless it is signed again";
-  if (!releases_.unpack(offer, files_ / offer.manifest.name)) return "has not arrived whole";
+std::optional<std::string> Installer::obstacle_to(const files::Manifest& offer) const {
+  if (offer.release.value().number <= releases_.current()) return "is no later";
+  if (failures_.has(offer)) return "has failed here, and that package is not tried again";
   return std::nullopt;
 }
 
-Outcome Installer::try_offer(const inbox::StoredManifest& offer, const std::function<void()>& failed) {
-  const files::ReleaseNumber number = offer.manifest.release.value().number;
-  if (const std::optional<std::string> obstacle = prepare(offer)) {
-    return {kNothingToDo, fmt::format("Release {} stays. The one that was signed last, {}, {}.",
-                                      releases_.current().text(), number.text(), *obstacle)};
-  }
-  Outcome outcome = try_release(number, failed);
+Outcome Installer::passed_over(const files::Manifest& offer, std::string_view why) const {
+  return {kNothingToDo, fmt::format("Release {} stays. The one that was signed last, {}, {}.",
+                                    releases_.current().text(), offer.release.value().number.text(), why)};
+}
+
+Outcome Installer::try_offer(const inbox::StoredManifest& offer, bool may_blame) {
+  if (!releases_.unpack(offer, inbox::files_folder(state_folder_) / offer.manifest.name))
+    return passed_over(offer.manifest, "has not arrived whole");
+  Outcome outcome = try_release({offer.manifest.release.value().number, &offer.manifest, may_blame});
   releases_.remove_unproven();
   return outcome;
 }
 
-Outcome Installer::try_release(files::ReleaseNumber number, const std::function<void()>& failed) {
-  if (!service_.answers())
-    throw InputError("the daemon does not answer, so no release could be judged. Check --daemon");
+std::optional<std::pair<std::string, bool>> Installer::judge(const Trial& trial) {
+  const std::vector<std::filesystem::path> saved =
+      copy_state({state_folder_, service_.own_layouts()}, trial.number, releases_.state_copy());
+  const os::Descriptor mark = releases_.begin_trial(trial.number);
+  service_.restart();
+  switch (service_.await_reading(trial.number, Demand::kProbation)) {
+    case Reading::kFails:
+      return {{"did not read the feed", true}};
+    case Reading::kInterrupted:
+      return {{"could not finish its trial", false}};
+    case Reading::kOtherRelease:
+      return {{"was not what ran. Check the service's log, its KESTREL_RELEASES and the package's version",
+               false}};
+    case Reading::kReads:
+      break;
+  }
+  // A user may have deleted it just then, so the release is not marked.
+  if (const auto lost = std::ranges::find_if(saved, [](const auto& file) { return !exists(file); });
+      lost != saved.end())
+    return {{"ran while " + lost->string() + " vanished. It will be tried again", false}};
+  if (trial.offer != nullptr && !is_offered(*trial.offer)) return {{"is not what the air offers now", false}};
+  releases_.make_current(trial.number);
+  return std::nullopt;
+}
+
+Outcome Installer::try_release(const Trial& trial) {
   const files::ReleaseNumber before = releases_.current();
-  Reading reading = Reading::kFails;
+  std::optional<std::pair<std::string, bool>> fault;
   try {
-    const os::Descriptor trial = releases_.begin_trial(number);
-    service_.restart();
-    reading = service_.await_reading(number, true);
-    if (reading == Reading::kReads) releases_.make_current(number);
+    fault = judge(trial);
   } catch (const std::exception&) {
-    return_from_trial();
+    if (releases_.has_trial_mark()) return_from_trial();
     throw;
   }
-  if (reading == Reading::kReads) {
+  if (!fault) {
+    remove(releases_.state_copy());
     releases_.end_trial();
     prune();
-    return {kInstalled,
-            fmt::format("Release {} reads the feed, and has replaced {}.", number.text(), before.text())};
+    return {kInstalled, fmt::format("Release {} reads the feed, and has replaced {}.", trial.number.text(),
+                                    before.text())};
   }
   return_from_trial();
-  const auto back = [&](std::string_view why) {
-    return Outcome{kWentBack,
-                   fmt::format("Release {} is back, since {} {}.", before.text(), number.text(), why)};
-  };
-  if (reading == Reading::kInterrupted) return back("could not finish its trial");
-  if (reading == Reading::kOtherRelease)
-    return back("was not what ran. Check the service's log, its KESTREL_RELEASES and the package's version");
-  if (service_.await_reading(before, false) != Reading::kReads)
-    return back("did not read the feed. Nor does this one, so it will be tried again");
-  failed();
-  return back("did not read the feed");
+  auto [why, has_failed] = *fault;
+  if (has_failed && service_.await_reading(before, Demand::kReads) != Reading::kReads) {
+    why += ". Nor does this one, so it will be tried again";
+  } else if (has_failed) {
+    if (trial.may_blame) failures_.add(*trial.offer);
+    remove(releases_.state_copy());
+  }
+  return {kWentBack,
+          fmt::format("Release {} is back, since {} {}.", before.text(), trial.number.text(), why)};
 }
 
 void Installer::return_from_trial() {
@@ -135,12 +141,25 @@ void Installer::prune() const {
 }
 
 Outcome Installer::upgrade() {
-  const std::map<std::uint8_t, inbox::StoredManifest> offers = note_offers();
-  const auto offer = offers.find(running().air_format);
-  if (offer != offers.end())
-    return try_offer(offer->second, [&] { os::write_file(failure_mark(offer->second), {}); });
-  return {kNothingToDo, fmt::format("Release {} stays. No other for its air has been heard of.",
-                                    releases_.current().text())};
+  const files::Release present = running();
+  const auto stays = [&](std::string_view why) {
+    return Outcome{kNothingToDo, fmt::format("Release {} stays. {}.", present.number.text(), why)};
+  };
+  std::vector<inbox::StoredManifest> heard = heard_releases();
+  std::erase_if(heard,
+                [&](const auto& each) { return each.manifest.release->air_format != present.air_format; });
+  if (heard.empty()) return stays("No other for its air has been heard of");
+  const auto can_be_tried = [&](const inbox::StoredManifest& each) { return !obstacle_to(each.manifest); };
+  if (std::ranges::none_of(heard, can_be_tried))
+    return passed_over(heard.front().manifest, obstacle_to(heard.front().manifest).value_or(""));
+  if (!service_.answers())
+    throw InputError("the daemon does not answer, so no release could be judged. Check --daemon");
+  if (service_.await_reading(present.number, Demand::kReceives) != Reading::kReads)
+    return stays("It does not read the feed or receive files just now, so another could not be judged");
+  for (const inbox::StoredManifest& each : heard) {
+    if (can_be_tried(each) && is_offered(each.manifest)) return try_offer(each, true);
+  }
+  return stays("The air does not offer the release that is here");
 }
 
 Outcome Installer::change_over() {
@@ -148,16 +167,21 @@ Outcome Installer::change_over() {
   Outcome outcome{kNothingToDo,
                   fmt::format("Release {} cannot read the air, and there is none here for another.",
                               present.number.text())};
-  for (const auto& [format, offer] : note_offers()) {
+  std::map<std::uint8_t, inbox::StoredManifest> latest;
+  for (const inbox::StoredManifest& each : heard_releases())
+    latest.try_emplace(each.manifest.release.value().air_format, each);
+  for (const auto& [format, offer] : latest) {
     if (format <= present.air_format) continue;
+    const std::optional<std::string> obstacle = obstacle_to(offer.manifest);
     // It is not blamed for failing, since a stray packet may have been taken for the change.
-    if (outcome = try_offer(offer, [] {}); outcome.kind == kInstalled) return outcome;
+    outcome = obstacle ? passed_over(offer.manifest, *obstacle) : try_offer(offer, false);
+    if (outcome.kind == kInstalled) return outcome;
   }
   // The air may have been changed back. Only a release that has run here before is tried for that.
   std::set<std::uint8_t> tried;
   for (const files::Release& release : releases_.installed(trust_)) {
     if (release.air_format >= present.air_format || !tried.insert(release.air_format).second) continue;
-    if (outcome = try_release(release.number, [] {}); outcome.kind == kInstalled) return outcome;
+    if (outcome = try_release({release.number}); outcome.kind == kInstalled) return outcome;
   }
   return outcome;
 }
@@ -170,9 +194,7 @@ Outcome Installer::go_back() {
   });
   if (earlier == all.end())
     throw InputError(fmt::format("no release before {} that reads its air is here", present.number.text()));
-  for (const auto& [format, offer] : note_offers()) {
-    if (offer.manifest.release == present) os::write_file(failure_mark(offer), {});
-  }
+  if (const auto left = releases_.manifest_of(present.number, trust_)) failures_.add(left->manifest);
   releases_.make_current(earlier->number);
   releases_.remove(present.number);
   service_.restart();

@@ -1,8 +1,7 @@
 // Decides which release a site should run, tries it, and goes back if it fails.
 #pragma once
 
-#include <map>
-
+#include "tools/upgrades/failure_marks.h"
 #include "tools/upgrades/release_folder.h"
 #include "tools/upgrades/service.h"
 
@@ -18,10 +17,10 @@ struct Outcome {
 /// Its calls throw InputError or std::system_error, and the release that ran before then still runs.
 class Installer {
  public:
-  /// It has the folder to itself while it lives. `files` is the daemon's, and is not trusted.
-  Installer(ReleaseFolder releases, std::filesystem::path files, files::Trust trust, Service& service);
+  /// It has the folder to itself while it lives. `state_folder` is the daemon's, and is not trusted.
+  Installer(ReleaseFolder releases, std::filesystem::path state_folder, files::Trust trust, Service& service);
 
-  /// Tries the release that was signed last for the present air, if it is later than the one that runs.
+  /// Tries the release that the present air offers for its own format, if it is later than the one that runs.
   Outcome upgrade();
   /// For a daemon that cannot read the air. Tries the latest release for each other format, until one can.
   Outcome change_over();
@@ -29,22 +28,33 @@ class Installer {
   Outcome go_back();
 
  private:
-  /// For each format of the air, the release that was signed last of all that this site has ever heard of.
-  std::map<std::uint8_t, inbox::StoredManifest> note_offers() const;
-  [[nodiscard]] std::filesystem::path failure_mark(const inbox::StoredManifest& offer) const;
-  /// Unpacks it beside the others. Gives why not, or nothing.
-  [[nodiscard]] std::optional<std::string> prepare(const inbox::StoredManifest& offer) const;
-  /// `failed` is called if the release before it then reads the feed.
-  Outcome try_offer(const inbox::StoredManifest& offer, const std::function<void()>& failed);
-  Outcome try_release(files::ReleaseNumber number, const std::function<void()>& failed);
+  struct Trial {
+    files::ReleaseNumber number;
+    /// What the air must still offer at its end. Nothing for a release that has run here before.
+    const files::Manifest* offer = nullptr;
+    /// Whether it is marked if it fails, and the release before it then reads the feed.
+    bool may_blame = false;
+  };
+
+  /// The daemon's releases for this machine, the latest signed first.
+  [[nodiscard]] std::vector<inbox::StoredManifest> heard_releases() const;
+  [[nodiscard]] bool is_offered(const files::Manifest& release) const;
+  /// Why it cannot be tried, or nothing.
+  [[nodiscard]] std::optional<std::string> obstacle_to(const files::Manifest& offer) const;
+  [[nodiscard]] Outcome passed_over(const files::Manifest& offer, std::string_view why) const;
+  Outcome try_offer(const inbox::StoredManifest& offer, bool may_blame);
+  Outcome try_release(const Trial& trial);
+  /// Runs it, and makes it the current one. Otherwise gives why not, and whether it failed to read.
+  std::optional<std::pair<std::string, bool>> judge(const Trial& trial);
   void return_from_trial();
   void prune() const;
   [[nodiscard]] files::Release running() const;
 
   ReleaseFolder releases_;
   os::Descriptor lock_;
-  std::filesystem::path files_;
+  std::filesystem::path state_folder_;
   files::Trust trust_;
+  FailureMarks failures_;
   Service& service_;
 };
 

@@ -11,6 +11,7 @@
 #include "base/os/scratch_folder.h"
 #include "format/files/carousel.h"
 #include "tools/upgrades/run_program.h"
+#include "tools/upgrades/state_copy.h"
 
 namespace kestrel::upgrades {
 namespace {
@@ -27,13 +28,17 @@ struct PretendService final : Service {
   void restart() override { starts.push_back(releases.on_trial().value_or(releases.current()).text()); }
   bool answers() override { return is_there; }
   bool hears_other_air() override { return false; }
-  Reading await_reading(files::ReleaseNumber number, bool on_trial) override {
-    EXPECT_EQ(number.text(), starts.back());
-    if (on_trial && during_trial) during_trial();
+  std::optional<files::OfferedReleases> offered() override { return files::parse_offered(air.releases); }
+  fs::path own_layouts() override { return {}; }
+  Reading await_reading(files::ReleaseNumber number, Demand demand) override {
+    EXPECT_EQ(number.text(), starts.empty() ? files::own_release().number.text() : starts.back());
+    if (demand == Demand::kProbation && during_trial) during_trial();
     return failing.contains(number.text()) ? Reading::kFails : Reading::kReads;
   }
 
   ReleaseFolder releases;
+  Schema air = schema_from_json(
+      R"({"key": "k", "fields": [{"name": "k", "type": "text"}, {"name": "v", "type": "int"}]})");
   std::vector<std::string> starts;
   std::set<std::string> failing;
   bool is_there = true;
@@ -48,21 +53,31 @@ class Installers : public ::testing::Test {
     std::string architecture = files::own_release().architecture;
     std::uint8_t air_format = files::own_release().air_format;
     bool is_release = true;
+    bool is_offered = true;
   };
 
   /// Puts a package in the daemon's folder, and gives its path. Its program is a text, with the set-uid bit.
   fs::path arrive(const std::string& version, const Signing& signing) {
+    return sign(build(version), version, signing);
+  }
+  fs::path arrive(const std::string& version) { return arrive(version, {}); }
+
+  fs::path build(const std::string& version) {
     const fs::path tree = scratch_.path() / "tree";
     os::make_folder(tree / "DEBIAN");
     os::make_folder(tree / "usr/bin");
     os::write_file(tree / "DEBIAN/control",
                    as_bytes(fmt::format("Package: kestrel\nVersion: {}\nArchitecture: all\nMaintainer: A\n"
-                                        "Description: a\n",
-                                        version)));
+                                        "Description: build {}\n",
+                                        version, ++builds_)));
     os::write_file(tree / "usr/bin/kestrel", as_bytes("program " + version), 04777);
     os::make_folder(inbox::hidden_folder(files_));
     fs::path package = files_ / (version + ".deb");
     output_of({"dpkg-deb", "-Znone", "--build", tree, package});
+    return package;
+  }
+
+  fs::path sign(const fs::path& package, const std::string& version, const Signing& signing) {
     files::Manifest draft{
         .name = package.filename(), .signed_at = clock_ += std::chrono::seconds(1), .piece_bytes = 1000};
     if (signing.is_release)
@@ -70,11 +85,12 @@ class Installers : public ::testing::Test {
     const Bytes manifest =
         files::sign_file(draft, os::read_file(package), signing.feed, signing.root).signed_manifest;
     os::write_file(last_manifest_ = inbox::manifest_path(files_, files::id_of(manifest)), manifest);
+    draft.digest = wire::digest_of({os::read_file(package)});
+    if (signing.is_release && signing.is_offered) service_.air = files::offering(service_.air, draft, clock_);
     return package;
   }
-  fs::path arrive(const std::string& version) { return arrive(version, {}); }
 
-  Installer installer() { return {releases_, files_, trust_, service_}; }
+  Installer installer() { return {releases_, state_, trust_, service_}; }
   Outcome::Kind upgrade() { return installer().upgrade().kind; }
   [[nodiscard]] std::string current() const { return releases_.current().text(); }
   [[nodiscard]] std::vector<std::string> installed() const {
@@ -86,11 +102,13 @@ class Installers : public ::testing::Test {
   const std::string own_ = files::own_release().number.text();
   const files::Trust trust_{7, wire::public_key_of({1})};
   os::ScratchFolder scratch_;
-  fs::path files_ = scratch_.path() / "files";
+  fs::path state_ = scratch_.path() / "state";
+  fs::path files_ = inbox::files_folder(state_);
+  int builds_ = 0;
   fs::path last_manifest_;
   ReleaseFolder releases_{scratch_.path() / "releases"};
   PretendService service_{releases_};
-  FeedTime clock_;
+  FeedTime clock_{std::chrono::days(20'000)};
 };
 
 TEST_F(Installers, InstallsEachLaterReleaseOnceAndKeepsOneToGoBackTo) {
@@ -145,22 +163,76 @@ TEST_F(Installers, NeverInstallsAReleaseThatALaterSigningHasWithdrawn) {
   EXPECT_THAT(service_.starts, IsEmpty());
 }
 
-TEST_F(Installers, GoesBackFromAFailedReleaseUntilItIsSignedAgain) {
+TEST_F(Installers, InstallsOnlyWhatThePresentAirOffers) {
+  arrive("90.0.0", {.is_offered = false});
+  EXPECT_EQ(upgrade(), kNothingToDo);
+  clock_ -= std::chrono::days(30);
+  arrive("90.0.1");
+  EXPECT_EQ(upgrade(), kInstalled);
+  EXPECT_THAT(service_.starts, ElementsAre("90.0.1"));
+}
+
+TEST_F(Installers, KeepsNoReleaseThatIsWithdrawnDuringItsTrial) {
   arrive("90.0.0");
+  service_.during_trial = [&] { arrive("90.0.1"); };
+  EXPECT_EQ(upgrade(), kWentBack);
+  EXPECT_THAT(service_.starts, ElementsAre("90.0.0", own_));
+  EXPECT_THAT(installed(), ElementsAre(own_));
+}
+
+TEST_F(Installers, KeepsNoReleaseThatLosesASavedFile) {
+  arrive("90.0.0");
+  os::write_file(state_ / "page.key", as_bytes("saved"));
+  service_.during_trial = [&] { remove(state_ / "page.key"); };
+  EXPECT_EQ(upgrade(), kWentBack);
+  mend_state({state_}, releases_.state_copy());
+  EXPECT_EQ(as_text(os::read_file(state_ / "page.key")), "saved");
+}
+
+TEST_F(Installers, KeepsTheMarksOfTheReleaseBefore) {
+  arrive("90.0.0");
+  const fs::path noted =
+      inbox::hidden_folder(releases_.private_folder() / "offers") / last_manifest_.filename();
+  os::make_folder(noted.parent_path());
+  copy_file(last_manifest_, noted);
+  os::write_file(fs::path(noted).replace_extension(".failed"), {});
+  for (int night = 0; night < 2; ++night) EXPECT_EQ(upgrade(), kNothingToDo);
+}
+
+TEST_F(Installers, TriesNoReleaseWhileThePresentOneCannotRead) {
+  arrive("90.0.0");
+  service_.failing = {own_};
+  EXPECT_EQ(upgrade(), kNothingToDo);
+  EXPECT_THAT(service_.starts, IsEmpty());
+}
+
+TEST_F(Installers, BringsBackNoReleaseThatTheSiteHasLeft) {
+  const fs::path package = arrive("90.0.0");
+  EXPECT_EQ(upgrade(), kInstalled);
+  installer().go_back();
+  sign(package, "90.0.0", {});
+  EXPECT_EQ(upgrade(), kNothingToDo);
+}
+
+TEST_F(Installers, GoesBackFromAFailedReleaseUntilItIsBuiltAgain) {
+  const fs::path package = arrive("90.0.0");
   service_.failing = {"90.0.0"};
   EXPECT_EQ(upgrade(), kWentBack);
   EXPECT_EQ(upgrade(), kNothingToDo);
   EXPECT_THAT(service_.starts, ElementsAre("90.0.0", own_));
   EXPECT_THAT(installed(), ElementsAre(own_));
   service_.failing = {};
+  sign(package, "90.0.0", {});
+  EXPECT_EQ(upgrade(), kNothingToDo);
   arrive("90.0.0");
   EXPECT_EQ(upgrade(), kInstalled);
 }
 
 TEST_F(Installers, DoesNotBlameAReleaseForAFade) {
   arrive("90.0.0");
-  service_.failing = {"90.0.0", own_};
+  service_.during_trial = [&] { service_.failing = {"90.0.0", own_}; };
   EXPECT_EQ(upgrade(), kWentBack);
+  service_.during_trial = nullptr;
   service_.failing = {};
   EXPECT_EQ(upgrade(), kInstalled);
 }

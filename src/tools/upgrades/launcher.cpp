@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/os/file.h"
+#include "terminal/valuation/layout_store.h"
 #include "tools/upgrades/release_folder.h"
 #include "tools/upgrades/state_copy.h"
 
@@ -14,6 +15,8 @@ namespace {
 constexpr const char* kReleasesVariable = "KESTREL_RELEASES";
 /// The folder of releases again, for one that is on trial.
 constexpr const char* kTrialVariable = "KESTREL_ON_TRIAL";
+/// The copy from before a trial, for a launched daemon that is not on trial.
+constexpr const char* kCopyVariable = "KESTREL_STATE_COPY";
 
 /// Returns if that is this program's release. Throws std::system_error.
 void become(const ReleaseFolder& releases, files::ReleaseNumber number) {
@@ -30,10 +33,9 @@ void become(const ReleaseFolder& releases, files::ReleaseNumber number) {
 }
 
 /// Gives whether the trial is of this very program.
-bool launch_trial(const ReleaseFolder& releases, const std::filesystem::path& state_folder) try {
+bool launch_trial(const ReleaseFolder& releases) try {
   const std::optional<files::ReleaseNumber> number = releases.on_trial();
   if (!number) return false;
-  copy_state_for_trial(state_folder, *number);
   setenv(kTrialVariable, releases.path().c_str(), 1);
   become(releases, *number);
   return true;
@@ -54,14 +56,20 @@ void launch_current(const ReleaseFolder& releases) try {
 void launch_daemon(const std::filesystem::path& state_folder) {
   if (const char* folder = secure_getenv(kReleasesVariable); folder != nullptr && *folder != '\0') {
     const ReleaseFolder releases(folder);
-    if (!launch_trial(releases, state_folder)) launch_current(releases);
+    setenv(kCopyVariable, releases.state_copy().c_str(), 1);
+    if (!launch_trial(releases)) launch_current(releases);
   }
   if (secure_getenv(kTrialVariable) != nullptr) return;
-  try {
-    for (const std::filesystem::path& file : settle_state(state_folder))
+  const auto tell = [](const std::vector<std::filesystem::path>& mended) {
+    for (const std::filesystem::path& file : mended)
       spdlog::warn("The failed release had lost {}, or left it unreadable. It is as before now",
                    file.string());
-  } catch (const std::system_error& error) {
+  };
+  try {
+    tell(settle_inner_copy(state_folder));
+    if (const char* copy = secure_getenv(kCopyVariable))
+      tell(mend_state({state_folder, valuation::own_layout_folder()}, guarded_path(copy)));
+  } catch (const std::runtime_error& error) {
     spdlog::warn("What a failed release left has not been checked: {}", error.what());
   }
 }
@@ -69,7 +77,7 @@ void launch_daemon(const std::filesystem::path& state_folder) {
 void note_end_of_trial(const std::filesystem::path& state_folder) try {
   const char* folder = secure_getenv(kTrialVariable);
   if (folder != nullptr && ReleaseFolder(folder).links_to(files::own_release().number))
-    settle_state(state_folder);
+    settle_inner_copy(state_folder);
 } catch (const std::system_error&) {
   return;  // It will be tried again.
 }

@@ -90,14 +90,19 @@ std::vector<files::Release> ReleaseFolder::installed(const files::Trust& trust) 
   return all;
 }
 
+std::optional<inbox::StoredManifest> ReleaseFolder::manifest_of(files::ReleaseNumber number,
+                                                                const files::Trust& trust) const {
+  return inbox::read_manifest(program_of(number).parent_path() / kPassed, trust);
+}
+
 os::Descriptor ReleaseFolder::take() const {
   if (!exists(path_)) {
     os::make_folder(path_);
     set_mode(path_, kProgramMode);
   }
   // Whoever could open the folder could hold its lock.
-  mkdir(work_folder().parent_path().c_str(), S_IRWXU);
-  os::Descriptor lock = os::lock_folder(work_folder().parent_path());
+  mkdir(private_folder().c_str(), S_IRWXU);
+  os::Descriptor lock = os::lock_folder(private_folder());
   remove_all(work_folder());
   create_directory(work_folder());
   remove_unproven();

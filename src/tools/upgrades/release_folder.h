@@ -28,6 +28,11 @@ class ReleaseFolder {
   /// The packaged one and the later ones that have passed a trial, the latest first.
   [[nodiscard]] std::vector<files::Release> installed(const files::Trust& trust) const;
 
+  /// Of one that has passed a trial.
+  [[nodiscard]] std::optional<inbox::StoredManifest> manifest_of(files::ReleaseNumber number,
+                                                                 const files::Trust& trust) const;
+  [[nodiscard]] std::filesystem::path private_folder() const { return path_ / "private"; }
+
   /// Keeps other writers out while the result lives, and clears what one has left. Throws InputError.
   [[nodiscard]] os::Descriptor take() const;
   /// Gives false, and unpacks nothing, unless that package is the manifest's. Throws InputError.
@@ -41,9 +46,11 @@ class ReleaseFolder {
   [[nodiscard]] os::Descriptor begin_trial(files::ReleaseNumber number) const;
   [[nodiscard]] bool has_trial_mark() const { return exists(path_ / "trial"); }
   void end_trial() const;
+  /// Where the daemon's state from before a trial is kept.
+  [[nodiscard]] std::filesystem::path state_copy() const { return path_ / "before-trial"; }
 
  private:
-  [[nodiscard]] std::filesystem::path work_folder() const { return path_ / "private" / "work"; }
+  [[nodiscard]] std::filesystem::path work_folder() const { return private_folder() / "work"; }
 
   std::filesystem::path path_;
 };

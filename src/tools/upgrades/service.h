@@ -1,8 +1,10 @@
 // The site's daemon, as the installer restarts and judges it.
 #pragma once
 
+#include <filesystem>
+
 #include "base/config/address.h"
-#include "format/files/manifest.h"
+#include "format/files/offered_releases.h"
 
 namespace kestrel::upgrades {
 
@@ -11,6 +13,12 @@ enum class Reading : std::uint8_t {
   kFails,
   kOtherRelease,  ///< Another release runs than was meant to.
   kInterrupted,
+};
+
+enum class Demand : std::uint8_t {
+  kReads,
+  kReceives,   ///< It could also receive the next release.
+  kProbation,  ///< It also keeps on reading.
 };
 
 class Service {
@@ -23,9 +31,12 @@ class Service {
   virtual bool answers() = 0;
   /// Whether it is stale, and hears air of a format that it cannot read. Nothing vouches for that.
   virtual bool hears_other_air() = 0;
-  /// Waits until that release has read the feed, or has had its time. One `on_trial` must keep on reading,
-  /// and be able to receive the next release.
-  virtual Reading await_reading(files::ReleaseNumber number, bool on_trial) = 0;
+  /// What the present air offers. Nothing if the daemon is not live.
+  virtual std::optional<files::OfferedReleases> offered() = 0;
+  /// Where its own user saves layouts, if not in the state folder.
+  virtual std::filesystem::path own_layouts() = 0;
+  /// Waits until that release has read the feed, or has had its time.
+  virtual Reading await_reading(files::ReleaseNumber number, Demand demand) = 0;
 };
 
 }  // namespace kestrel::upgrades

@@ -1,8 +1,13 @@
 #include "tools/upgrades/state_copy.h"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <map>
 #include <set>
 
-#include "base/os/file.h"
+#include "base/os/checked_file.h"
+#include "base/os/clock.h"
 #include "terminal/runtime/state_folder.h"
 #include "terminal/valuation/layout.h"
 #include "terminal/valuation/saved_portfolio.h"
@@ -12,39 +17,52 @@ namespace {
 
 namespace fs = std::filesystem;
 
-fs::path copy_in(const fs::path& state_folder) { return state_folder / "before-trial"; }
-/// It is written last, and deleted first.
-fs::path trial_note(const fs::path& state_folder) { return copy_in(state_folder) / "release"; }
+constexpr os::FileFormat kCopyFormat{"state before a trial", 1};
+/// In a copy, the layouts of the daemon's own user seem to lie in this folder of the state.
+constexpr std::string_view kOwnLayouts = "own-layouts";
 
-std::string noted_release(const fs::path& state_folder) {
-  return exists(trial_note(state_folder)) ? std::string(as_text(os::read_file(trial_note(state_folder))))
-                                          : "";
+/// By their names in a copy.
+using Contents = std::map<fs::path, Bytes>;
+
+fs::path place_of(const fs::path& name, const DaemonFolders& folders) {
+  return *name.begin() == kOwnLayouts ? folders.own_layouts / name.lexically_relative(kOwnLayouts)
+                                      : folders.state / name;
 }
 
-void delete_copy(const fs::path& state_folder) {
-  if (remove(trial_note(state_folder))) os::sync_folder(copy_in(state_folder));
-  remove_all(copy_in(state_folder));
-}
-
-/// What the air cannot give again, by paths within the folder.
-std::set<fs::path> precious_files(const fs::path& folder) {
-  std::set<fs::path> paths;
-  if (!exists(folder)) return paths;
-  for (auto entry = fs::recursive_directory_iterator(folder); entry != end(entry); ++entry) {
-    const fs::path path = entry->path().lexically_relative(folder);
-    const fs::path type = path.extension();
-    const bool is_users = *path.begin() == "layouts";
-    if (!is_users) entry.disable_recursion_pending();
-    const bool is_precious = is_users ? type != ".partial" && type != ".unreadable"
-                                      : type == ".floor" || type == ".keys" || type == ".key";
-    if (is_precious && entry->is_regular_file()) paths.insert(path);
+void add_layouts(const fs::path& folder, const fs::path& name, std::set<fs::path>& names) {
+  if (folder.empty() || !is_directory(folder)) return;
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(folder)) {
+    const fs::path type = entry.path().extension();
+    if (type != ".partial" && type != ".unreadable" && entry.is_regular_file())
+      names.insert(name / entry.path().lexically_relative(folder));
   }
-  return paths;
 }
 
-void copy_safely(const fs::path& from, const fs::path& to) {
-  os::make_folder(to.parent_path());
-  os::write_file(to, os::read_file(from), os::kPrivateFile);
+/// What the air cannot give again.
+std::set<fs::path> precious_files(const DaemonFolders& folders) {
+  std::set<fs::path> names;
+  add_layouts(folders.state / "layouts", "layouts", names);
+  add_layouts(folders.own_layouts, kOwnLayouts, names);
+  if (!exists(folders.state)) return names;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folders.state)) {
+    const fs::path type = entry.path().extension();
+    if ((type == ".floor" || type == ".keys" || type == ".key") && entry.is_regular_file())
+      names.insert(entry.path().filename());
+  }
+  return names;
+}
+
+/// Root reads for that user, whose links could otherwise lead it to anybody's secrets.
+std::optional<Bytes> read_if_owned(const fs::path& path, uid_t owner) {
+  const int number = open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOCTTY);
+  if (number < 0 && errno == ENOENT) return std::nullopt;
+  const os::Descriptor file(number, "cannot open " + path.string());
+  struct stat status {};
+  if (fstat(file.get(), &status) != 0) os::throw_errno("cannot read " + path.string());
+  if (!S_ISREG(status.st_mode) || status.st_uid != owner) return std::nullopt;
+  Bytes bytes(static_cast<std::size_t>(status.st_size));
+  bytes.resize(os::read_fully(file, bytes));
+  return bytes;
 }
 
 bool can_be_read(const fs::path& file) try {
@@ -59,42 +77,98 @@ bool can_be_read(const fs::path& file) try {
   return false;
 }
 
-std::vector<fs::path> mend_state(const fs::path& state_folder) {
+std::vector<fs::path> put_back(const Contents& copied, const DaemonFolders& folders) {
   std::vector<fs::path> mended;
-  const std::set<fs::path> copied = precious_files(copy_in(state_folder));
-  std::set<fs::path> all = precious_files(state_folder);
-  all.insert(copied.begin(), copied.end());
-  for (const fs::path& path : all) {
-    const fs::path file = state_folder / path;
-    if (can_be_read(file)) continue;
+  std::set<fs::path> all = precious_files(folders);
+  for (const auto& [name, bytes] : copied) all.insert(name);
+  for (const fs::path& name : all) {
+    const fs::path file = place_of(name, folders);
+    if ((*name.begin() == kOwnLayouts && folders.own_layouts.empty()) || can_be_read(file)) continue;
     // A layout that cannot be read would stop all of its user's valuations.
     if (exists(file)) rename(file, fs::path(file) += ".unreadable");
-    if (copied.contains(path)) copy_safely(copy_in(state_folder) / path, file);
-    mended.push_back(path);
+    if (const auto saved = copied.find(name); saved != copied.end()) {
+      os::make_folder(file.parent_path());
+      os::write_file(file, saved->second, os::kPrivateFile);
+    }
+    mended.push_back(file);
   }
-  for (const fs::path& file : std::vector<fs::path>(fs::directory_iterator(state_folder), {})) {
+  for (const fs::path& file : std::vector<fs::path>(fs::directory_iterator(folders.state), {})) {
     if (file.extension() == ".cache") remove(file);
   }
   return mended;
 }
 
-}  // namespace
-
-void copy_state_for_trial(const fs::path& state_folder, files::ReleaseNumber on_trial) {
-  if (noted_release(state_folder) == on_trial.text()) return;
-  delete_copy(state_folder);
-  os::make_folder(copy_in(state_folder));
-  for (const fs::path& path : precious_files(state_folder))
-    copy_safely(state_folder / path, copy_in(state_folder) / path);
-  os::write_file(trial_note(state_folder), as_bytes(on_trial.text()));
+std::string text_of(const fs::path& note) {
+  return exists(note) ? std::string(as_text(os::read_file(note))) : "";
 }
 
-std::vector<fs::path> settle_state(const fs::path& state_folder) {
-  if (!exists(copy_in(state_folder))) return {};
-  const std::string tried = noted_release(state_folder);
-  const bool has_failed = !tried.empty() && tried != files::own_release().number.text();
-  std::vector<fs::path> mended = has_failed ? mend_state(state_folder) : std::vector<fs::path>();
-  delete_copy(state_folder);
+}  // namespace
+
+// The first piece has the release, and a time that tells this copy from others. Each later one is a file.
+std::vector<fs::path> copy_state(const DaemonFolders& folders, files::ReleaseNumber on_trial,
+                                 const fs::path& copy) {
+  struct stat state {};
+  if (stat(folders.state.c_str(), &state) != 0) os::throw_errno("cannot find " + folders.state.string());
+  os::CheckedFileWriter file(copy, kCopyFormat, S_IRUSR);
+  Bytes heading;
+  Writer(heading).text(on_trial.text());
+  Writer(heading).fixed(os::wall_now().time_since_epoch().count());
+  file.write(heading);
+  std::vector<fs::path> copied;
+  for (const fs::path& name : precious_files(folders)) {
+    const std::optional<Bytes> content = read_if_owned(place_of(name, folders), state.st_uid);
+    if (!content) continue;
+    Bytes piece;
+    Writer(piece).text(name.string());
+    Writer(piece).raw(*content);
+    file.write(piece);
+    copied.push_back(place_of(name, folders));
+  }
+  file.commit();
+  if (chown(copy.c_str(), state.st_uid, static_cast<gid_t>(-1)) != 0)
+    os::throw_errno("cannot give " + copy.string() + " to the daemon's user");
+  return copied;
+}
+
+std::optional<files::ReleaseNumber> release_of_copy(const fs::path& copy) try {
+  if (!exists(copy)) return std::nullopt;
+  os::CheckedFileReader file(copy, kCopyFormat);
+  return files::ReleaseNumber::parse(Reader(file.next().value_or(ByteView())).text());
+} catch (const InputError&) {
+  return std::nullopt;
+}
+
+std::vector<fs::path> mend_state(const DaemonFolders& folders, const fs::path& copy) {
+  if (release_of_copy(copy).value_or(files::own_release().number) == files::own_release().number) return {};
+  os::CheckedFileReader file(copy, kCopyFormat);
+  const std::string heading(as_text(file.next().value_or(ByteView())));
+  const fs::path note = folders.state / "mended-from";
+  if (text_of(note) == heading) return {};
+  Contents copied;
+  while (const std::optional<ByteView> piece = file.next()) {
+    Reader in(*piece);
+    Bytes& content = copied[in.text()];
+    Writer(content).raw(in.rest());
+  }
+  os::make_folder(folders.state);
+  std::vector<fs::path> mended = put_back(copied, folders);
+  os::write_file(note, as_bytes(heading));
+  return mended;
+}
+
+std::vector<fs::path> settle_inner_copy(const fs::path& state_folder) {
+  const fs::path copy = state_folder / "before-trial";
+  if (!exists(copy)) return {};
+  std::vector<fs::path> mended;
+  // The note is written last, and deleted first.
+  if (const std::string tried = text_of(copy / "release");
+      !tried.empty() && tried != files::own_release().number.text()) {
+    Contents copied;
+    for (const fs::path& name : precious_files({copy})) copied[name] = os::read_file(copy / name);
+    mended = put_back(copied, {state_folder});
+  }
+  if (remove(copy / "release")) os::sync_folder(copy);
+  remove_all(copy);
   return mended;
 }
 

@@ -16,7 +16,8 @@ class StateCopies : public ::testing::Test {
     save_floor(10);
     save("a", "before");
     save("b", "before");
-    copy_state_for_trial(state_.path(), later_);
+    valuation::save_portfolio(folders_.own_layouts, {"own", {.portfolio = "a"}}, false);
+    copy_state(folders_, later_, copy_);
     os::write_file(cache_, {});
   }
 
@@ -33,6 +34,9 @@ class StateCopies : public ::testing::Test {
 
   const files::ReleaseNumber later_ = files::ReleaseNumber::parse("90.0.0");
   os::ScratchFolder state_;
+  os::ScratchFolder other_;
+  DaemonFolders folders_{state_.path(), other_.path() / "home"};
+  std::filesystem::path copy_ = other_.path() / "copy";
   std::filesystem::path user_ = state_.path() / "layouts/1000";
   std::filesystem::path cache_ = state_.path() / "0000000000000007.cache";
 };
@@ -41,19 +45,18 @@ TEST_F(StateCopies, KeepsWhatAFailedTrialHasSavedButItsCache) {
   save_floor(20);
   save("a", "during");
   save("c", "during");
-  EXPECT_THAT(settle_state(state_.path()), ::testing::IsEmpty());
+  EXPECT_THAT(mend_state(folders_, copy_), ::testing::IsEmpty());
   EXPECT_EQ(floor(), 20U);
   EXPECT_EQ(saved("a") + saved("b") + saved("c"), "duringbeforeduring");
   EXPECT_FALSE(exists(cache_));
 }
 
-TEST_F(StateCopies, PutsBackWhatAFailedTrialHasLostOrSpoiltHoweverOftenItStarted) {
+TEST_F(StateCopies, PutsBackWhatAFailedTrialHasLostOrSpoilt) {
   os::write_file(state_.path() / "0000000000000007.floor", as_bytes("a later format"));
   valuation::forget_portfolio(user_, "a");
   os::write_file(std::filesystem::directory_iterator(user_ / "saved")->path(), as_bytes("a later format"));
   os::write_file(user_ / "new.toml", as_bytes("a later format"));
-  copy_state_for_trial(state_.path(), later_);
-  EXPECT_EQ(settle_state(state_.path()).size(), 4U);
+  EXPECT_EQ(mend_state(folders_, copy_).size(), 4U);
   EXPECT_EQ(floor(), 10U);
   EXPECT_EQ(saved("a") + saved("b"), "beforebefore");
   EXPECT_FALSE(exists(user_ / "new.toml"));
@@ -61,17 +64,50 @@ TEST_F(StateCopies, PutsBackWhatAFailedTrialHasLostOrSpoiltHoweverOftenItStarted
 
 TEST_F(StateCopies, DoesNotReviveAPortfolioThatAnotherFileHasOutdated) {
   valuation::outdate_saved_portfolio(user_, "a", {});
-  settle_state(state_.path());
+  mend_state(folders_, copy_);
   EXPECT_THROW(saved("a"), InputError);
 }
 
 TEST_F(StateCopies, PutsNothingBackOnceTheTrialHasPassed) {
-  copy_state_for_trial(state_.path(), files::own_release().number);
+  copy_state(folders_, files::own_release().number, copy_);
   valuation::forget_portfolio(user_, "a");
-  settle_state(state_.path());
+  mend_state(folders_, copy_);
   EXPECT_THROW(saved("a"), InputError);
   EXPECT_TRUE(exists(cache_));
-  EXPECT_FALSE(exists(state_.path() / "before-trial"));
+}
+
+TEST_F(StateCopies, OutlastTheWholeStateFolderAndTheHome) {
+  remove_all(state_.path());
+  remove_all(folders_.own_layouts);
+  mend_state(folders_, copy_);
+  EXPECT_EQ(floor(), 10U);
+  EXPECT_EQ(saved("a") + saved("b"), "beforebefore");
+  EXPECT_EQ(valuation::load_portfolio(folders_.own_layouts, {.portfolio = "a"}).holdings, "own");
+}
+
+TEST_F(StateCopies, ReviveNothingThatIsDeletedAfterTheFailedTrial) {
+  mend_state(folders_, copy_);
+  valuation::forget_portfolio(user_, "a");
+  mend_state(folders_, copy_);
+  EXPECT_THROW(saved("a"), InputError);
+}
+
+TEST_F(StateCopies, AreMendedFromWithinTheStateFolderUnderAPackageOfTheReleaseBefore) {
+  const std::filesystem::path inner = state_.path() / "before-trial";
+  create_directory(inner);
+  rename(state_.path() / "layouts", inner / "layouts");
+  os::write_file(inner / "release", as_bytes(later_.text()));
+  EXPECT_EQ(settle_inner_copy(state_.path()).size(), 2U);
+  EXPECT_EQ(saved("a") + saved("b"), "beforebefore");
+  EXPECT_FALSE(exists(inner));
+}
+
+TEST_F(StateCopies, HoldNothingOfAnotherUser) {
+  create_symlink(std::filesystem::path("/etc/passwd"), user_ / "stolen");
+  // In a user namespace that fails, and the system's files are already another user's.
+  std::ignore = chown(state_.path().c_str(), 1, 1);
+  EXPECT_THAT(copy_state(folders_, later_, copy_), ::testing::Not(::testing::Contains(user_ / "stolen")));
+  EXPECT_EQ(status(copy_).permissions(), std::filesystem::perms::owner_read);
 }
 
 }  // namespace
