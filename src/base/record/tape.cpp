@@ -39,6 +39,10 @@ void append_sortable(std::string& key, std::uint64_t number) {
   key.append(1, static_cast<char>('a' + digits.size() - 1)).append(digits.data(), digits.size());
 }
 
+bool stays_among_tapes(const KeyRange& range) {
+  return is_tape_key(range.lower) && range.upper && range.upper <= range_of_prefix(kTapePrefix).upper;
+}
+
 }  // namespace
 
 std::string TapeId::text() const { return std::to_string(lineage) + '-' + std::to_string(number); }
@@ -76,11 +80,15 @@ std::string opening_key(std::string_view tape, TapeId first) {
   return entry_key(tape, first).insert(tape.size() + 1, 1, kMarkOfOpening);
 }
 
-TapeId id_in_key(std::string_view key) {
+std::optional<TapeId> find_id_in_key(std::string_view key) {
   const std::size_t sign = key.find(kBeforeId);
   const bool is_opening = key.substr(sign + 1).starts_with(kMarkOfOpening);
   const std::optional<TapeId> id = id_in_text(key.substr(sign + (is_opening ? 2 : 1)), 1);
-  if (id && (is_opening ? opening_key : entry_key)(key.substr(0, sign), *id) == key) return *id;
+  return id && (is_opening ? opening_key : entry_key)(key.substr(0, sign), *id) == key ? id : std::nullopt;
+}
+
+TapeId id_in_key(std::string_view key) {
+  if (const std::optional<TapeId> id = find_id_in_key(key)) return *id;
   throw InputError(fmt::format("the key {} lies among a tape's entries, and is not one", in_quotes(key)));
 }
 
@@ -97,6 +105,14 @@ bool is_on_tape_channel(const ChannelTable& table, std::string_view key) {
          std::ranges::any_of(table.routes, [key, tapes = tape_channels(table)](const KeyRoute& route) {
            return tapes.has(route.channel) && key.starts_with(route.prefix);
          });
+}
+
+bool search_skips(const KeyRange& searched, std::string_view key) {
+  return is_tape_key(key) && !stays_among_tapes(searched);
+}
+
+bool search_skips(const KeyRange& searched, const KeyRange& keys) {
+  return stays_among_tapes(keys) && !stays_among_tapes(searched);
 }
 
 }  // namespace record

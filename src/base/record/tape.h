@@ -9,10 +9,14 @@
 namespace kestrel {
 inline namespace record {
 
-/// Every tape's name starts with it.
+/// Every tape's name starts with it, and no other record's key may.
 inline constexpr std::string_view kTapePrefix = "tape:";
 /// In an entry, this field has the id of an earlier entry of the same tape.
 inline constexpr std::string_view kCorrectsName = "corrects";
+/// How many entries a tape keeps unless an append says otherwise.
+inline constexpr std::uint64_t kUsualTapeLength = 100'000;
+
+inline bool is_tape_key(std::string_view key) { return key.starts_with(kTapePrefix); }
 
 /// Numbers count from 1 without a hole. Only a restore takes them back, and it begins a later lineage, so an
 /// id is never given twice.
@@ -39,18 +43,19 @@ KeyRange entry_range(std::string_view tape);
 /// A record with no values keeps the id of each lineage's first entry for good, so that a follower can tell
 /// what a restore took back from what has expired since. These keys sort before the entries.
 std::string opening_key(std::string_view tape, TapeId first);
-/// Throws InputError if the key is neither of those.
+/// Nothing if the key is neither of those.
+std::optional<TapeId> find_id_in_key(std::string_view key);
+/// Throws InputError instead.
 TapeId id_in_key(std::string_view key);
 
 /// Those that carry nothing but tapes.
 ChannelSet tape_channels(const ChannelTable& table);
 /// Whether a route gives the key to one of those.
 bool is_on_tape_channel(const ChannelTable& table, std::string_view key);
-/// Those that a search under this prefix passes over. A trade names its instrument, and must not be taken for
-/// it.
-inline ChannelSet unsearched(const ChannelTable& table, std::string_view prefix) {
-  return prefix.starts_with(kTapePrefix) ? ChannelSet() : tape_channels(table);
-}
+/// Whether a search of that range passes over the key, or over all the keys. Only one that stays among tapes
+/// reads them, since a trade names its instrument and must not be taken for it.
+bool search_skips(const KeyRange& searched, std::string_view key);
+bool search_skips(const KeyRange& searched, const KeyRange& keys);
 
 }  // namespace record
 }  // namespace kestrel

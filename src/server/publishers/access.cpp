@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/record/drop_mark.h"
+#include "base/record/limits.h"
 #include "base/record/text.h"
 
 namespace kestrel::publishers {
@@ -13,6 +14,22 @@ namespace {
 
 [[noreturn]] void refuse(const PublisherAccount& account, std::string_view act) {
   throw CodedError(fmt::format("NOPERM publisher {} may not {}", in_quotes(account.name), act));
+}
+
+/// An append also deletes, and only the planner knows which entries. So it is told whose those may be.
+void confine_append(const PublisherAccount& account, const Schema& schema, Command& command) {
+  std::erase_if(command.fields, [](const auto& field) {
+    return field.first == kKeyField && std::holds_alternative<std::string>(field.second);
+  });
+  if (account.fields.empty()) return;
+  const auto is_own = [&](const std::string& name) { return std::ranges::count(account.fields, name) > 0; };
+  std::string own;
+  for (std::size_t index = 0; index < schema.fields.size(); ++index) {
+    if (is_own(schema.fields[index].name) || std::ranges::any_of(schema.fields[index].follows, is_own))
+      own += static_cast<char>(index);
+  }
+  static_assert(kMaxFields - 1 <= UINT8_MAX);
+  command.fields.emplace_back(kKeyField, static_cast<char>(kKeyField) + own);
 }
 
 }  // namespace
@@ -61,6 +78,7 @@ void apply_rights(const PublisherAccount& account, const Schema& schema, Command
         return schema.fields[field.first].name == kDropMarkName;
       }))
     refuse(account, "change the mark of a dropped key, since it may not list keys");
+  if (command.kind == Command::Kind::kAppend) confine_append(account, schema, command);
   if (account.fields.empty()) return;
   if (command.kind == Command::Kind::kDelete)
     refuse(account, "delete records, since it may change only some fields");

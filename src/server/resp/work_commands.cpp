@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <bitset>
+#include <charconv>
 
 #include "base/record/tape.h"
 #include "base/record/text.h"
@@ -35,6 +36,21 @@ void add_cleared(Command& command, const Schema& schema, Words names) {
   }
 }
 
+/// A sum would lose whatever was rounded away, time after time. So a field that rounds may lose only the
+/// digits that a binary float adds to a decimal number.
+Value parse_increment(const Field& field, std::string_view text) {
+  Value rounded = parse_value(field, text);
+  if (!field.rounds) return rounded;
+  const auto as_float = [](std::string_view spelled) {
+    double number = std::numeric_limits<double>::quiet_NaN();
+    std::from_chars(spelled.begin() + (spelled.starts_with('+') ? 1 : 0), spelled.end(), number);
+    return fmt::format("{:.{}g}", number + 0.0, std::numeric_limits<double>::digits10);
+  };
+  if (as_float(text) == as_float(format_value(field, rounded))) return rounded;
+  throw InputError(fmt::format("field {}: the increment {} has more than {} digits after the point",
+                               in_quotes(field.name), in_quotes(text), field.scale));
+}
+
 void add_increment(Command& command, const Schema& schema, Verb verb, Words pair) {
   const FieldIndex index = field_named(schema, pair[0]);
   const Field& field = schema.fields[index];
@@ -44,13 +60,12 @@ void add_increment(Command& command, const Schema& schema, Verb verb, Words pair
                     in_quotes(field.name), type_name(field.type)));
   }
   if (pair[1].empty()) throw InputError("the increment is empty");
-  command.fields.emplace_back(index, parse_value(field, pair[1]));
+  command.fields.emplace_back(index, parse_increment(field, pair[1]));
 }
 
 /// Takes "[MAXLEN [=|~] count] *" from the front of the words.
 std::int64_t take_tape_length(Words& words) {
-  constexpr std::uint64_t kUsualLength = 100'000;
-  std::uint64_t length = kUsualLength;
+  std::uint64_t length = kUsualTapeLength;
   if (is_named(words[0], "maxlen")) {
     words = words.subspan(words[1] == "=" || words[1] == "~" ? 2 : 1);
     length = parse_count(words[0], "MAXLEN");
@@ -58,6 +73,10 @@ std::int64_t take_tape_length(Words& words) {
   }
   if (length == 0)
     throw InputError("MAXLEN must be 1 or more, since a tape's numbers go on from its newest entry");
+  for (const std::string_view option : {"limit", "minid", "nomkstream"}) {
+    if (!words.empty() && is_named(words[0], option))
+      throw InputError(fmt::format("XADD has no option {} here, but only MAXLEN", words[0]));
+  }
   if (words.empty() || words[0] != "*")
     throw InputError("the feed gives the ids, so write: XADD tape [MAXLEN count] * field value ...");
   words = words.subspan(1);
@@ -81,12 +100,6 @@ void add_entry(Command& command, const Schema& schema, Words& words) {
   if (words.empty() || words.size() % 2 != 0) refuse_arity("xadd");
   add_values(command, schema, words);
   command.fields.emplace_back(kKeyField, length);
-}
-
-/// Whether its key is an entry's, which followers may have passed.
-bool rewrites_tape(const Command& command, const Schema& schema) {
-  return command.kind != Command::Kind::kRead && command.kind != Command::Kind::kAppend &&
-         is_on_tape_channel(schema.channels, command.key);
 }
 
 /// It is good until the next call on this thread, which uses its memory again.
@@ -114,8 +127,6 @@ Command& command_for(const Schema& schema, Verb verb, std::string_view key, Word
     command.kind = Command::Kind::kAppend;
     add_entry(command, schema, arguments);
   }
-  if (key.starts_with(kTapePrefix) && rewrites_tape(command, schema))
-    throw InputError(fmt::format("{} is on a channel of tapes, which only XADD changes", in_quotes(key)));
   return command;
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/record/drop_mark.h"
+#include "base/record/tape.h"
 #include "base/record/text.h"
 #include "server/loads/live_values.h"
 #include "server/store/record_checks.h"
@@ -119,8 +120,11 @@ std::vector<CommandResult> LedgerDraft::plan(const Batch& batch, store::Planner&
   for (std::size_t at = 0; at < results.size(); ++at) follow(batch.commands[at], results[at]);
   for (std::size_t at = 0; at < numbers.size(); ++at) {
     const SourceClaim& claim = batch.claims[at];
-    for (const std::string& key : claim.keys)
+    for (const std::string& key : claim.keys) {
+      // No source has a tape's entries, whatever an earlier release has put in the ledger.
+      if (is_tape_key(key)) continue;
       claim.lists() ? list(numbers[at], key, claim) : drop(numbers[at], key, claim.kind);
+    }
   }
   plan_consequences(planner);
   return results;

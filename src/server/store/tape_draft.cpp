@@ -4,6 +4,7 @@
 
 #include "base/record/text.h"
 #include "server/store/key_walk.h"
+#include "server/store/record_checks.h"
 
 namespace kestrel::store {
 namespace {
@@ -23,6 +24,15 @@ std::optional<TapeId> first_entry_in(const ChannelStores& stores, const KeyRange
 }
 
 }  // namespace
+
+void check_leaves_tapes_alone(const CommandView& command) {
+  using enum Command::Kind;
+  if (!is_tape_key(command.key) || command.kind == kRead || command.kind == kAppend) return;
+  // A feed's first records may have had any key.
+  if (command.kind == kDelete && !find_id_in_key(command.key)) return;
+  throw InputError(fmt::format("{} starts with '{}', so it belongs to a tape, which only XADD changes",
+                               in_quotes(command.key), kTapePrefix));
+}
 
 TapeDraft::Ends& TapeDraft::ends_of(std::string_view tape, Step& step) const {
   if (const auto found = step.tapes.find(tape); found != step.tapes.end()) return found->second;
@@ -53,14 +63,52 @@ void TapeDraft::check_correction(ValueView corrects, std::string_view tape, cons
   throw InputError(fmt::format("{} has no entry {} to correct", in_quotes(tape), id.text()));
 }
 
+TapeDraft::Fields TapeDraft::fields_of_oldest(std::string_view tape, const Ends& ends) const {
+  if (ends.oldest > ends.stored) return ends.unstored;
+  const Row row = stores_.row_of(entry_key(tape, ends.oldest));
+  effort_.spend_on(row);
+  Fields fields;
+  for (std::size_t field = 0; field < row.size(); ++field) fields[field] = has_value(row[field]);
+  return fields;
+}
+
+void TapeDraft::trim(std::string_view tape, std::uint64_t kept, const Fields& own, Ends& ends,
+                     Step& step) const {
+  const auto length = [&] { return ends.newest.number - ends.oldest.number + 1; };
+  const bool is_long = length() > kUsualTapeLength;
+  for (bool first = true; ends.oldest < ends.newest && length() > kept; first = false) {
+    if (!first && caught_up_ + step.caught_up == kMostCaughtUpInVersion) break;
+    if (!own.all() && (fields_of_oldest(tape, ends) & ~own).any()) {
+      if (!is_long) {
+        throw InputError(
+            fmt::format("the oldest entry of {} has a field that this publisher may not change, so its "
+                        "MAXLEN must be over {}",
+                        in_quotes(tape), length() - 1));
+      }
+      // The tape must not grow for ever, so the new entry takes the place of one.
+      if (!first) break;
+    }
+    step.caught_up += first ? 0 : 1;
+    step.commands.push_back({Command::Kind::kDelete, entry_key(tape, ends.oldest)});
+    ends.oldest = after(ends.oldest, tape, ends);
+  }
+}
+
 CommandResult TapeDraft::append(const CommandView& command, Step& step) const {
   const std::string_view tape = command.key.substr(0, command.key.size() - 1);
   Ends& ends = ends_of(tape, step);
+  if (ends.newest.number == 0 && !command.may_list) throw InputError(refusal_to_list(tape));
   // A feed that was built from another's records may have entries of a later lineage than its own.
   const TapeId id{std::max(lineage_, ends.stored.lineage), ends.newest.number + 1};
   Command entry{.key = entry_key(tape, id)};
   std::uint64_t kept = 1;
+  Fields own = ~Fields();
   command.for_each_field([&](FieldIndex field, ValueView value) {
+    if (field == kKeyField && value.is_text()) {
+      own.reset();
+      for (const std::uint8_t each : as_bytes(value.text())) own.set(each);
+      return;
+    }
     if (field == kKeyField) {
       kept = std::max<std::int64_t>(number_in(value), 1);
       return;
@@ -68,17 +116,13 @@ CommandResult TapeDraft::append(const CommandView& command, Step& step) const {
     const std::vector<Field>& fields = stores_.schema().fields;
     if (value.is_text() && field < fields.size() && fields[field].name == kCorrectsName)
       check_correction(value, tape, ends);
+    if (value.has_value() && field < fields.size()) ends.unstored.set(field);
     value.copy_to(entry.fields.emplace_back(field, Value()).second);
   });
   step.commands.push_back(entry);
   if (id.lineage != ends.newest.lineage) step.commands.push_back({.key = opening_key(tape, id)});
   ends.newest = id;
-  for (bool first = true; ends.oldest < id && id.number - ends.oldest.number >= kept; first = false) {
-    if (!first && caught_up_ + step.caught_up == kMostCaughtUpInVersion) break;
-    step.caught_up += first ? 0 : 1;
-    step.commands.push_back({Command::Kind::kDelete, entry_key(tape, ends.oldest)});
-    ends.oldest = after(ends.oldest, tape, ends);
-  }
+  trim(tape, kept, own, ends, step);
   return {1, {static_cast<std::int64_t>(id.lineage), static_cast<std::int64_t>(id.number)}};
 }
 

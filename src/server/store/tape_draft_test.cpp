@@ -109,6 +109,59 @@ TEST_F(Tapes, ACorrectionNamesAnEarlierEntryOfItsTape) {
   EXPECT_THAT(commit({{append(3), correction("7-1")}}), ElementsAre("7-4", "7-5")) << "it has expired";
 }
 
+TEST_F(Tapes, NothingButAnAppendChangesAKeyUnderTheirPrefix) {
+  using enum Command::Kind;
+  commit({{append(9), append(9)}});
+  const std::string entry = entry_key("tape:A", {7, 1});
+  for (const Command& command :
+       {set_bid(entry, 2), set_bid("tape:B", 2), Command{kClear, entry, {{kBid, {}}}},
+        Command{kAdd, entry, {{kBid, 1}}}, delete_key(entry), delete_key(opening_key("tape:A", {7, 1}))})
+    EXPECT_THAT(commit({{command}}), ElementsAre("refused")) << command.key;
+  EXPECT_THAT(commit({{delete_key("tape:A#no entry"), set_bid("tape", 1)}}), ElementsAre("", ""));
+  EXPECT_THAT(kept(), ElementsAre("7-1", "7-2"));
+}
+
+TEST_F(Tapes, ABatchReadsWhatItsEarlierAppendsHaveDone) {
+  commit({{append(1)}});
+  store::Planner planner(stores);
+  planner.set_lineage(7);
+  Batch batch;
+  for (int round = 0; round < 3; ++round) {
+    if (round > 0) batch.commands.push_back(append(1));
+    for (const std::uint64_t number : {1, 2, 3})
+      batch.commands.push_back({Command::Kind::kRead, entry_key("tape:A", {7, number})});
+  }
+  std::string found;
+  for (const CommandResult& result : planner.add(batch)) found += std::to_string(result.count);
+  EXPECT_EQ(found,
+            "100"
+            "1"
+            "010"
+            "1"
+            "001");
+}
+
+TEST_F(Tapes, APublisherWithSomeFieldsLetsOthersEntriesGoOnlyFromAFullTape) {
+  const auto of_asks = [](std::int64_t kept) {
+    return Command{Command::Kind::kAppend,
+                   entry_prefix("tape:A"),
+                   {{kAsk, 1}, {kKeyField, kept}, {kKeyField, std::string{kKeyField, kAsk}}}};
+  };
+  EXPECT_THAT(commit({{of_asks(1), of_asks(1)}, {append(1)}, {of_asks(1)}}),
+              ElementsAre("7-1", "7-2", "7-3", "refused"));
+  EXPECT_THAT(commit({{of_asks(1)}, {of_asks(2)}}), ElementsAre("refused", "7-4"));
+  for (int version = 0; version < 10; ++version)
+    commit({std::vector(kUsualTapeLength / 10, append(INT64_MAX))});
+  EXPECT_THAT(commit({{of_asks(1)}}), ElementsAre("7-100005"));
+  EXPECT_EQ(kept().front(), "7-5") << "one of another's has gone, and then its own";
+}
+
+TEST_F(Tapes, APublisherThatMayNotListBeginsNone) {
+  Command unlisted = append(9);
+  unlisted.may_list = false;
+  EXPECT_THAT(commit({{unlisted}, {append(9)}, {unlisted}}), ElementsAre("refused", "7-1", "7-2"));
+}
+
 TEST_F(Tapes, SumsFollowEachOtherAndNeverOverflow) {
   EXPECT_THAT(commit({{add(5), add(-7)}, {set_bid("A", 10), add(1)}}), ElementsAre("5", "-2", "", "11"));
   EXPECT_THAT(commit({{add(1), add(INT64_MAX)}, {add(2)}}), ElementsAre("refused", "13"));

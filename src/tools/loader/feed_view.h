@@ -15,7 +15,7 @@ class FeedRecords {
   using Visit = std::function<void(std::size_t index, const std::optional<Row>& values)>;
 
   virtual ~FeedRecords() = default;
-  /// In order.
+  /// In order, and without the entries of tapes, which no load may touch.
   virtual std::vector<std::string> keys() = 0;
   /// Visits each key once, in the order given.
   virtual void read(std::span<const std::string_view> keys, const std::vector<FieldIndex>& fields,

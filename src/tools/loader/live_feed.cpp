@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/record/limits.h"
+#include "base/record/tape.h"
 #include "base/record/text.h"
 #include "server/resp/request_parser.h"
 #include "server/resp/resp_limits.h"
@@ -96,6 +97,7 @@ std::vector<std::string> LiveFeed::keys() {
       cursor = page[0].text().value_or("0");
     });
   } while (cursor != "0");
+  std::erase_if(keys, is_tape_key);
   if (!std::ranges::is_sorted(keys)) std::ranges::sort(keys);
   keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
   return keys;

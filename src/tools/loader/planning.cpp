@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "base/record/drop_mark.h"
+#include "base/record/tape.h"
 #include "base/record/text.h"
 #include "tools/importer/exports.h"
 #include "tools/loader/common_factors.h"
@@ -80,6 +81,7 @@ class WritePlanner {
   void compare(std::size_t index, const std::optional<Row>& live) {
     const std::string_view key = file_.content.records.key(index);
     LoadSummary& summary = plan_.summary;
+    if (is_tape_key(key)) return leave_to_its_tape(key);
     const bool is_listed =
         file_.lists() &&
         !(file_.exported_mark && has_value(file_.content.records.row(index)[*file_.exported_mark]));
@@ -112,6 +114,13 @@ class WritePlanner {
     }
     // A key that only joins the source is written too, since its other sources may delete it meanwhile.
     plan_.writes.push_back({index, std::max(air_bytes + kAirBytesForAnId, kLeastAirBytes), lists, left});
+  }
+
+  /// An export has the entries of tapes too.
+  static void leave_to_its_tape(std::string_view key) {
+    if (find_id_in_key(key)) return;
+    throw InputError(fmt::format("nothing was changed: the file has {}, and only tapes may start with '{}'",
+                                 in_quotes(key), kTapePrefix));
   }
 
   /// A key that joins the source takes the values that it lacks.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/record/drop_mark.h"
+#include "base/record/tape.h"
 
 namespace kestrel::sizing {
 namespace {
@@ -28,8 +29,10 @@ Batch UpdateSource::take(std::size_t count) {
     throw InputError(fmt::format(
         "the sample has {} updates, and one version at this rate has {}: give a longer one", rows, count));
   Batch batch;
-  while (batch.commands.size() < count)
-    batch.commands.push_back(traffic_.sample.size() > 0 ? sampled() : made_up());
+  for (; count > 0; --count) {
+    const Command update = traffic_.sample.size() > 0 ? sampled() : made_up();
+    if (!is_tape_key(update.key)) batch.commands.push_back(update);
+  }
   return batch;
 }
 
