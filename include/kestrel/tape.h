@@ -9,8 +9,8 @@ inline namespace v1 {
 struct TapeRequest {
   std::string tape;                                ///< Its name, such as "tape:KOSPI".
   std::optional<std::vector<std::string>> fields;  ///< Nothing means all.
-  /// The id of the last entry that the caller has, or "0" to be told of all that have expired. If it is
-  /// empty, the first entry is the oldest that the feed still keeps.
+  /// An update's position, or "0" to be told of all entries that have expired. An entry's id stands for a
+  /// caller who has every entry up to it. If it is empty, the first entry is the oldest that the feed keeps.
   std::string after;
   std::optional<std::size_t> last;    ///< Instead: begin with so many of the newest, which may be none.
   bool flat = false;                  ///< As in a Request.
@@ -24,7 +24,8 @@ struct TapeUpdate {
   std::optional<Answer> answer;
   /// So many entries came just before the answer's first, and expired before they could be given.
   std::uint64_t lost = 0;
-  /// A restore has taken back so many of the entries that were given last. Their numbers are used again.
+  /// A restore has taken back so many of the entries that were given last, before this update's. Entries that
+  /// were lost or never asked for do not count. Their numbers are used again.
   std::uint64_t withdrawn = 0;
   std::string position;  ///< With an answer: the `after` of a request that goes on from here.
 };

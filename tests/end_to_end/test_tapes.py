@@ -45,6 +45,11 @@ def number_of(entry):
     return int(entry.split("-")[1])
 
 
+def is_at(entry):
+    """A position starts with the id of the last entry given."""
+    return lambda update: update.position.split("-")[:2] == entry.split("-")
+
+
 def take_until(tape, is_done):
     """The notices and the entries, in the order given."""
     taken = []
@@ -113,7 +118,7 @@ def test_entries_that_expire_in_a_fade_give_one_exact_notice(make_feed, tmp_path
         wait_until(lambda: terminal.status().progress.state == "stale")
         later = append(300)
         with running(*relay):
-            taken = take_until(tape, lambda update: update.position == later[-1])
+            taken = take_until(tape, is_at(later[-1]))
     assert taken == [("lost", 250), *((entry, {}) for entry in later[-50:])]
 
 
@@ -132,9 +137,10 @@ def test_a_restore_withdraws_entries_and_gives_no_id_twice(make_feed, tmp_path):
             entry for entry, _ in take_until(tape, lambda update: update.position == gone[-1])
         ] == saved + gone
         feed.restore(backup)
+        assert take_until(tape, is_at(saved[-1])) == [("withdrawn", 3)], "it is told before the next append"
         (new,) = append(1)
         assert number_of(new) == 3 and new != gone[0]
-        assert take_until(tape, lambda update: update.answer) == [("withdrawn", 3), (new, {})]
+        assert take_until(tape, lambda update: update.answer) == [(new, {})]
         feed.kill()
         kept = answered(lambda: feed.start().redis().xadd(TAPE, {"volume": 1}))
         assert take_until(tape, lambda update: update.answer) == [(kept, {})], "a restart takes nothing back"
@@ -143,6 +149,32 @@ def test_a_restore_withdraws_entries_and_gives_no_id_twice(make_feed, tmp_path):
         for after, notices in [(gone[-1], [("lost", 6), ("withdrawn", 3)]), (saved[0], [("lost", 7)])]:
             away = terminal.tape(TAPE, [], after=after)
             assert take_until(away, lambda update: update.answer) == [*notices, (last, {})]
+
+
+def test_a_saved_position_is_told_exactly_what_a_restore_took_after_a_loss_and_a_restart(make_feed, tmp_path):
+    feed = make_feed(schema=SCHEMA, records=MARKET)
+    positions = ["0"]
+
+    def append(count):
+        return [answered(lambda: feed.redis().xadd(TAPE, {"volume": 1}, maxlen=2)) for _ in range(count)]
+
+    def resume_up_to(entry):
+        with library.Terminal(feed.terminal_config) as terminal:
+            wait_until(lambda: any(key.endswith(f"{number_of(entry)}") for key in terminal.scan(TAPE)))
+            taken = take_until(
+                terminal.tape(TAPE, [], after=positions[-1]),
+                lambda update: positions.append(update.position) or is_at(entry)(update),
+            )
+        return [each if each[0] in ("lost", "withdrawn") else number_of(each[0]) for each in taken]
+
+    assert resume_up_to(append(2)[-1]) == [1, 2]
+    saved = append(2)
+    command("backup", backup := tmp_path / "backup", "--config", feed.servers[0].config)
+    feed.kill()
+    feed.start()
+    assert resume_up_to(append(4)[-1]) == [("lost", 4), 7, 8]
+    feed.restore(backup)
+    assert resume_up_to(saved[-1]) == [("withdrawn", 2)]
 
 
 def test_a_history_that_lacks_the_followers_lineage_is_given_afresh(make_feed, tmp_path):
@@ -188,6 +220,48 @@ def test_a_tape_needs_a_channel_and_goes_on_while_it_moves_to_another(make_feed)
             publisher.publish(append={TAPE: [{"volume": 0}]})
 
 
+def test_no_roll_or_purge_touches_a_tape_and_no_search_finds_one_in_a_mixed_channel(make_feed, tmp_path):
+    feed = make_feed(schema=SCHEMA, records=MARKET)
+    settings = ["--config", feed.servers[0].config]
+    command("add-channel", "mixed", "B", TAPE, *settings)
+    first = answered(lambda: feed.redis().xadd(TAPE, {"isin": "KR1"}))
+    before = {key: feed.redis().hgetall(key) for key in feed.redis().scan_iter("tape:*")}
+    (market := tmp_path / "market.csv").write_text(MARKET)
+    (source := tmp_path / "main.toml").write_text(command("source", "show", "main", *settings).stdout)
+    assert "unlisted" not in command("source", "list", *settings).stdout
+    command("source", "apply", source, "--adopt", "unlisted", *settings)
+    command("load", market, "--replace", "--max-delete-percent", 100, *settings)
+    command("source", "purge", "main", *settings)
+    assert {key: feed.redis().hgetall(key) for key in feed.redis().scan_iter("tape:*")} == before
+    assert number_of(feed.redis().xadd(TAPE, {"isin": "KR1"})) == number_of(first) + 1
+    with library.Terminal(feed.terminal_config) as terminal:
+        wait_until(lambda: len(terminal.scan(TAPE, where={"isin": "KR1"})) == 2)
+        assert list(terminal.scan(where={"isin": "KR1"})) == ["A"]
+
+
+def test_an_append_stays_within_its_publishers_rights(make_feed, tmp_path):
+    feed = make_feed(schema=SCHEMA, records=MARKET)
+    answered(lambda: feed.redis().xadd(TAPE, {"volume": 1}))
+    rights = ["--fields", "last", "--may-list", "false"]
+    command("publisher", "add", "quotes", *rights, "--config", feed.servers[0].config)
+    credential = (feed.folder / "quotes.credential").read_text().strip()
+    quotes = redis.Redis(port=feed.servers[0].port, username="quotes", password=credential)
+    for tape, reason in [("tape:NEW", "may not list"), (TAPE, "may not change")]:
+        with pytest.raises(redis.ResponseError, match=reason):
+            quotes.xadd(tape, {"last": 1}, maxlen=1)
+    assert quotes.xadd(TAPE, {"last": 1}, maxlen=2).endswith(b"-2")
+
+
+def test_a_field_that_rounds_takes_no_increment_that_it_would_lose(make_feed):
+    turnover = {"name": "turnover", "type": "decimal", "scale": 2, "round": True}
+    client = make_feed(schema={**SCHEMA, "fields": [*SCHEMA["fields"], turnover]}, records=MARKET).redis()
+    assert answered(lambda: client.hincrbyfloat("A", "turnover", 0.1 + 0.2)) == 0.3
+    for increment in ("0.004", "-0.005", "1.001", "1e-30"):
+        with pytest.raises(redis.ResponseError, match="more than 2 digits"):
+            client.hincrbyfloat("A", "turnover", increment)
+    assert client.hincrbyfloat("A", "turnover", "-1.000") == -0.7
+
+
 @pytest.fixture(scope="module")
 def traded(make_module_feed):
     """A feed whose tape keeps 4 of 6 entries, the last of which corrects the fourth. And their ids."""
@@ -222,6 +296,7 @@ def test_a_stock_client_appends_and_adds_once_within_a_run(traded):
         ("XADD", TAPE, "5-1", "last", 1): "the feed gives the ids",
         ("XADD", TAPE, "MAXLEN", 0, "*", "last", 1): "1 or more",
         ("XADD", TAPE, "MAXLEN", "~", 5): "the feed gives the ids",
+        ("XADD", TAPE, "MAXLEN", "~", 5, "LIMIT", 1, "*", "last", 1): "no option LIMIT",
         ("XADD", TAPE, "*", "last", 1, "volume"): "wrong number",
         ("HINCRBY", "B", "last", 1): "HINCRBYFLOAT",
         ("HINCRBY", "B", "volume", ""): "empty",
@@ -235,17 +310,18 @@ def test_a_stock_client_appends_and_adds_once_within_a_run(traded):
 def test_the_libraries_the_command_and_http_follow_a_tape(traded, tmp_path):
     feed, ids = traded
     prices = dict(zip(ids[2:], ["3.00", "4.00", "5.00", "4.50"]))
+    position = f"{ids[5]}-h1.2.0"
     with Daemon(feed, state := tmp_path / "daemon") as daemon:
         options = ["tape", TAPE, "--config", feed.terminal_config, "--state", state]
         assert command(*options, "--last", 1).stdout == f"{ids[5]}  last=4.50  corrects={ids[3]}\n"
         late = command(*options, "--after", ids[0], "--csv", "--fields", "last", check=False)
         assert late.returncode == 4 and "LOST 1 entries" in late.stderr
         assert list(csv.reader(late.stdout.splitlines())) == [["id", "last"], *map(list, prices.items())]
-        assert json.loads(command(*options, "--json").stdout.splitlines()[-1])["position"] == ids[5]
+        assert json.loads(command(*options, "--json").stdout.splitlines()[-1])["position"] == position
 
         with daemon.following(f"/v1/tape?tape={TAPE}&after=0&field=last", None) as lines:
             update = next_update(lines, lambda update: update["state"] == "live")
-        assert (update["lost"], update["position"]) == (2, ids[5])
+        assert (update["lost"], update["position"]) == (2, position)
         assert {record["key"]: record["values"]["last"] for record in update["records"]} == prices
         assert daemon.call(f"/v1/tape?tape={TAPE}&after=x")[0] == 400
 
@@ -253,7 +329,11 @@ def test_the_libraries_the_command_and_http_follow_a_tape(traded, tmp_path):
             f'state_folder = "{state}"\n' + feed.terminal_config.read_text()
         )
         printed = run(*JAVA, ROOT / "tests/end_to_end/FollowTape.java", config, TAPE, ids[0])
-        assert printed.stdout.splitlines() == ["lost 1 withdrawn 0", *map(" ".join, prices.items()), ids[5]]
+        assert printed.stdout.splitlines() == [
+            "lost 1 withdrawn 0",
+            *map(" ".join, prices.items()),
+            f"{ids[5]}-h2.2.0",
+        ]
 
         async def last_two():
             async with library.aio.Terminal(config, sharing="attached") as terminal:

@@ -4,7 +4,7 @@
 #include <fmt/format.h>
 
 #include "base/record/tape.h"
-#include "terminal/runtime/tape_end.h"
+#include "terminal/runtime/tape_follower.h"
 #include "terminal/runtime/translate.h"
 
 namespace kestrel {
@@ -14,32 +14,42 @@ constexpr std::size_t kMostEntriesAtOnce = 1000;
 /// A watch gives all its entries at each version, and a new one costs about as much as giving so many.
 constexpr std::size_t kMostEntriesGivenAgain = 64;
 
-TapeId id_of_position(const std::string& text) { return text == "0" ? TapeId() : TapeId::parse(text); }
+constexpr std::size_t kMostOpeningsAtOnce = 64;
 
-std::optional<TapeId> first_id_in(const Answer& answer) {
-  return answer.table.rows() == 0 ? std::nullopt : std::optional(id_in_key(answer.table.key(0)));
+using runtime::TapeFollower;
+using runtime::TapePosition;
+
+TapeFollower follower_for(const TapeRequest& request) {
+  check_tape_name(request.tape);
+  if (request.last && !request.after.empty())
+    throw Refused("a tape is followed from `after` or `last`, not both");
+  return request.after.empty() ? TapeFollower(request.last)
+                               : TapeFollower(TapePosition::parse(request.after));
 }
 
 }  // namespace
 
 struct Tape::Inner {
-  /// Until it has a place, it asks only which key follows another.
+  Inner(Terminal& source, TapeRequest asked)
+      : terminal(source), request(std::move(asked)), follower(follower_for(request)) {}
+
   [[nodiscard]] Request window() const {
-    if (seeks_fork) {
-      return {.fields = std::vector<std::string>(),
-              .prefix = entry_prefix(request.tape),
-              .limit = 2,
-              .after = opening_key(request.tape, {place.value().lineage, 0}),
-              .end = entry_range(request.tape).lower,
-              .flat = true,
-              .channels = request.channels};
+    const auto [asks, after] = follower.question();
+    Request keys{.fields = std::vector<std::string>(),
+                 .prefix = entry_prefix(request.tape),
+                 .limit = 1,
+                 .after = entry_key(request.tape, after),
+                 .flat = true,
+                 .channels = request.channels};
+    if (asks == TapeFollower::Asks::kEntries) {
+      keys.fields = request.fields;
+      keys.limit = limit;
+    } else if (asks == TapeFollower::Asks::kOpenings) {
+      keys.limit = std::min(limit, kMostOpeningsAtOnce);
+      keys.after = opening_key(request.tape, after);
+      keys.end = entry_range(request.tape).lower;
     }
-    return {.fields = place ? request.fields : std::vector<std::string>(),
-            .prefix = entry_prefix(request.tape),
-            .limit = place ? limit : 1,
-            .after = entry_key(request.tape, place.value_or(end.question())),
-            .flat = true,
-            .channels = request.channels};
+    return keys;
   }
 
   std::optional<WatchUpdate> look(const Wait& wait) {
@@ -58,69 +68,39 @@ struct Tape::Inner {
     }
   }
 
-  void renew_watch() {
-    if (watch) earlier_watch = std::exchange(watch, std::nullopt);
-  }
-
-  void seek_start(std::optional<TapeId> next) {
-    end.take(next);
-    if (!request.last || end.is_found()) place = start = end.before_last(request.last.value_or(UINT64_MAX));
+  void renew_watch(bool is_of_entries) {
+    if (watch && is_of_entries) earlier_watch = std::move(watch);
     watch.reset();
   }
 
-  /// Whether the entries that follow are of a later lineage, and it has yet to learn where that began.
-  [[nodiscard]] bool needs_fork(const Answer& answer) const {
-    const TapeId before = place.value();
-    const std::size_t rows = answer.table.rows();
-    return rows > 0 && before.number > 0 && id_in_key(answer.table.key(rows - 1)).lineage != before.lineage &&
-           (fork.after != before.lineage || fork.seen_in != answer.stamp.lineage);
+  [[nodiscard]] bool asks_for_entries() const {
+    return follower.question().asks == TapeFollower::Asks::kEntries;
   }
 
-  /// Takes the openings of its place's lineage and of the next. A history that lacks the first has parted
-  /// from the follower's somewhere earlier, so everything is withdrawn, and the tape is given afresh.
-  void take_fork(const Answer& openings) {
-    const TapeId before = place.value();
-    if (first_id_in(openings).value_or(TapeId()).lineage == before.lineage) {
-      const std::uint64_t number =
-          openings.table.rows() > 1 ? id_in_key(openings.table.key(1)).number : UINT64_MAX;
-      fork = {before.lineage, openings.stamp.lineage, number};
-    } else {
-      all_withdrawn = before.number;
-      place = TapeId();
-    }
-    watch.reset();
-  }
-
-  /// Moves on past the entries that it gives. They have no hole, so a notice comes before them all.
-  TapeUpdate take(Answer answer) {
+  /// Gives nothing if the answer only leads to another question.
+  std::optional<TapeUpdate> take(Answer answer) {
     const RecordTable held = std::move(answer.table);
-    const TapeId before = place.value();
-    const std::string given = entry_key(request.tape, before);
-    std::size_t first = 0;
-    while (first < held.rows() && held.key(first) <= given) ++first;
-    std::vector<TapeId> ids;
-    for (std::size_t row = first; row < held.rows(); ++row) {
-      const TapeId id = id_in_key(held.key(row));
-      if (!ids.empty() && id.number != ids.back().number + 1) break;
-      ids.push_back(id);
+    std::vector<TapeId> ids(held.rows());
+    for (std::size_t row = 0; row < ids.size(); ++row) ids[row] = id_in_key(held.key(row));
+    const bool is_of_entries = asks_for_entries();
+    if (is_of_entries) earlier_watch.reset();
+    const std::optional<TapeFollower::News> news = follower.take(answer.stamp.lineage, ids, answer.more);
+    if (!news) {
+      renew_watch(is_of_entries);
+      return std::nullopt;
     }
-    answer.table = {ids.size(), held.columns()};
-    for (std::size_t row = 0; row < ids.size(); ++row) {
-      answer.table.copy_row(row, held, first + row);
-      answer.table.set_key(row, ids[row].text());
+    answer.table = {news->count, held.columns()};
+    for (std::size_t row = 0; row < news->count; ++row) {
+      answer.table.copy_row(row, held, news->first + row);
+      answer.table.set_key(row, ids[news->first + row].text());
     }
-    answer.more = answer.more || first + ids.size() < held.rows();
-    if (answer.more || held.rows() >= kMostEntriesGivenAgain) renew_watch();
-    if (!ids.empty()) place = ids.back();
-    const std::uint64_t due = before.number + 1;
-    const std::uint64_t came = ids.empty() ? due : ids.front().number;
-    const bool has_forked = !ids.empty() && ids.front().lineage != before.lineage && before.number > 0;
-    const std::uint64_t resumed = std::min({due, came, has_forked ? fork.number : due});
-    return {.progress = {.records_held = ids.size(), .records_wanted = ids.size()},
-            .answer = std::move(answer),
-            .lost = came - resumed,
-            .withdrawn = due - resumed + std::exchange(all_withdrawn, 0),
-            .position = place.value().text()};
+    answer.more = answer.more || news->first + news->count < held.rows();
+    if (answer.more || held.rows() >= kMostEntriesGivenAgain) renew_watch(true);
+    return TapeUpdate{.progress = {.records_held = news->count, .records_wanted = news->count},
+                      .answer = std::move(answer),
+                      .lost = news->lost,
+                      .withdrawn = news->withdrawn,
+                      .position = follower.position().text()};
   }
 
   bool is_news(const Answer& answer) {
@@ -139,28 +119,14 @@ struct Tape::Inner {
         told_cause = update->progress.cause;
         return TapeUpdate{update->progress};
       }
-      if (!seeks_fork) earlier_watch.reset();
       if (const std::vector<Omission>& left_out = update->answer->left_out; !left_out.empty()) {
         watch.reset();
         throw Refused(fmt::format("{} is on the channel {}, which is {}", request.tape,
                                   left_out.front().channel, name_of(left_out.front().status)));
       }
-      if (!place) {
-        seek_start(first_id_in(*update->answer));
-        continue;
-      }
-      if (std::exchange(seeks_fork, false)) {
-        take_fork(*update->answer);
-        continue;
-      }
-      if (needs_fork(*update->answer)) {
-        seeks_fork = true;
-        renew_watch();
-        continue;
-      }
-      TapeUpdate taken = take(std::move(*update->answer));
-      if (!is_news(taken.answer.value()) && taken.withdrawn == 0) continue;
-      if (!request.flat) runtime::make_records(taken.answer.value());
+      std::optional<TapeUpdate> taken = take(std::move(*update->answer));
+      if (!taken || (!is_news(taken->answer.value()) && taken->withdrawn == 0)) continue;
+      if (!request.flat) runtime::make_records(taken->answer.value());
       return taken;
     }
     return std::nullopt;
@@ -168,17 +134,7 @@ struct Tape::Inner {
 
   Terminal& terminal;
   TapeRequest request;
-  runtime::TapeEnd end;
-  std::optional<TapeId> start;
-  std::optional<TapeId> place;  ///< The last entry that has been given.
-  /// The number at which the first lineage after one began, in the history of another.
-  struct Fork {
-    Lineage after = 0;
-    Lineage seen_in = 0;
-    std::uint64_t number = 0;
-  } fork;
-  bool seeks_fork = false;
-  std::uint64_t all_withdrawn = 0;  ///< Yet to be told.
+  TapeFollower follower;
   std::size_t limit = kMostEntriesAtOnce;
   std::optional<Watch> watch;
   /// Keeps the entries that arrive meanwhile, whatever the cache drops, until `watch` has them.
@@ -189,12 +145,7 @@ struct Tape::Inner {
 };
 
 Tape::Tape(Terminal& terminal, TapeRequest request) try
-    : inner_(std::make_shared<Inner>(Inner{terminal, std::move(request)})) {
-  const TapeRequest& asked = inner_->request;
-  check_tape_name(asked.tape);
-  if (asked.last && !asked.after.empty())
-    throw Refused("a tape is followed from `after` or `last`, not both");
-  if (!asked.after.empty()) inner_->place = inner_->start = id_of_position(asked.after);
+    : inner_(std::make_shared<Inner>(terminal, std::move(request))) {
 } catch (const InputError& error) {
   throw Refused(error.what());
 }
@@ -206,11 +157,10 @@ std::optional<TapeUpdate> Tape::next(const Wait& wait) try {
 }
 
 void Tape::go_back(const std::string& position) try {
-  inner_->place = position.empty() ? inner_->start : id_of_position(position);
-  inner_->seeks_fork = false;
-  inner_->all_withdrawn = 0;
+  const auto earlier = position.empty() ? std::nullopt : std::optional(TapePosition::parse(position));
+  inner_->renew_watch(inner_->asks_for_entries());
+  inner_->follower.go_back(earlier);
   inner_->told_cause.reset();
-  inner_->renew_watch();
 } catch (const InputError& error) {
   throw Refused(error.what());
 }

@@ -25,10 +25,13 @@ struct FollowTape {
   bool json = false;
   bool csv = false;
   std::size_t columns = 0;  ///< Of the CSV's header, once that has been printed.
+  /// The silent publishers and the closed markets, as last told.
+  std::pair<std::vector<std::string>, std::vector<ClosedMarket>> standing_still;
 
   void declare(CLI::App& app) {
     app.add_option("tape", request.tape, "Its name, such as tape:KOSPI")->required();
-    auto* after = app.add_option("--after", request.after, "Go on after the entry with this id");
+    auto* after =
+        app.add_option("--after", request.after, "Go on from this position, or after the entry with this id");
     app.add_option("--last", request.last, "Begin with so many of the newest entries")->excludes(after);
     app.add_option("--fields", fields, "Field names, split by commas. Otherwise all")
         ->delimiter(',')
@@ -57,7 +60,9 @@ struct FollowTape {
     if (update.withdrawn > 0)
       notify(fmt::format("WITHDRAWN by a restore: the last {} entries", update.withdrawn));
     const Answer& answer = *update.answer;
-    if (answer.records.empty()) std::cerr << describe(answer.stamp, false) << '\n';
+    const std::pair now(answer.stamp.silent_publishers, answer.stamp.closed_markets);
+    const bool has_news = std::exchange(standing_still, now) != now;
+    if (answer.records.empty() || has_news) std::cerr << describe(answer.stamp, false) << '\n';
     const std::string text = csv ? csv_of(answer) : lines_of(answer);
     if (!text.empty()) print(text);
   }
