@@ -12,8 +12,9 @@ import functools
 import math
 import os
 import threading
-from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Mapping
 from datetime import datetime
+from enum import Enum
 from operator import attrgetter
 from typing import Any, Optional, Union
 
@@ -94,7 +95,14 @@ async def _checked(
 
 def _reusable(names: Any) -> Any:
     """A call may be made again, and an iterator would then be empty."""
-    return list(names) if isinstance(names, Iterator) else names
+    if isinstance(names, Mapping):
+        return {name: _reusable(each) for name, each in names.items()}
+    is_many = isinstance(names, Iterable) and not isinstance(names, (str, bytes, Enum))
+    return list(names) if is_many else names
+
+
+def _repeatable(call: Callable[..., Result], *arguments: Any, **options: Any) -> Callable[..., Result]:
+    return functools.partial(call, *map(_reusable, arguments), **_reusable(options))
 
 
 class _Pieces(AsyncIterator[Answer]):
@@ -134,7 +142,7 @@ class _Reader:
     async def read(
         self, keys: Keys, fields: Optional[Names] = None, *, timeout: Optional[float] = None, **options: Any
     ) -> Answer:
-        call = functools.partial(self.blocking.read, _reusable(keys), _reusable(fields), **options)
+        call = _repeatable(self.blocking.read, keys, fields, **options)
         return await _checked(call, self.blocking._check(timeout))
 
     async def scan(
@@ -145,11 +153,11 @@ class _Reader:
         timeout: Optional[float] = None,
         **options: Any,
     ) -> Answer:
-        call = functools.partial(self.blocking.scan, prefix, _reusable(fields), **options)
+        call = _repeatable(self.blocking.scan, prefix, fields, **options)
         return await _checked(call, self.blocking._check(timeout))
 
     def scan_all(self, prefix: str = "", fields: Optional[Names] = None, **options: Any) -> _Pieces:
-        return _Pieces(functools.partial(self.blocking.scan_all, prefix, _reusable(fields), **options))
+        return _Pieces(_repeatable(self.blocking.scan_all, prefix, fields, **options))
 
 
 class Snapshot(_Reader):

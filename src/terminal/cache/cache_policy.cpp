@@ -43,6 +43,8 @@ constexpr double kHoldShareOverPackets = 1.0 / 16;
 /// In each section, ahead of any page, for a snapshot that is waiting. A whole wait's reports would evict
 /// half of the pages, and so lengthen every other wait. See journal/waiting-snapshots.md.
 constexpr double kWaitingHoldShare = 1.0 / 16;
+/// The pages that tapes' followers have yet to read.
+constexpr double kAheadShare = 1.0 / 4;
 constexpr double kOldValuesShare = 1.0 / 4;
 /// Each section's repair window, in a cache that is less than the second share of what the feed expects.
 constexpr double kWindowShare = 1.0 / 6;
@@ -314,6 +316,12 @@ void CachePolicy::evict(GroupSet groups, OwnMarket::Claim claim, Instant now) {
   if (is_over()) trim(section_of(lowest));
 }
 
+void CachePolicy::evict_ahead(Instant now) {
+  if (!own_market_.reads_ahead()) return;
+  for (const GroupSet groups : {groups_of(kOtherSection), only(kFirstGroup), only(kKeyGroup)})
+    evict(groups, OwnMarket::Claim::kAhead, now);
+}
+
 RecodingRoom CachePolicy::recoding_room() const {
   RecodingRoom room{
       static_cast<double>(budget_ + pages_.wasted_bytes()) - static_cast<double>(memory_bytes()),
@@ -359,6 +367,7 @@ void CachePolicy::tidy(std::size_t bytes, Instant now) {
   for (double& lag : lag_) lag *= std::exp(-cycles);
   flood_.observe(rings_[kFirstSection].received_bytes() + rings_[kOtherSection].received_bytes(), cycles,
                  share_);
+  ahead_bytes_ = own_market_.limit_ahead(layout_.all_groups(), share_of(cache_bytes_, kAheadShare));
   recoding_.keep_prices(prices_recoder_, recoding_room());
   cut_reports();
   // A snapshot can still be opened at any version that the ring has.
@@ -470,13 +479,17 @@ void CachePolicy::give_up(Saving saving, std::size_t bytes, Instant now) {
       return evict(valued_.needed() & ~price_groups(), now);
     case Saving::kFirstGroupPages:
       if ((groups_with_room() & only(kFirstGroup)) != 0) make_way_for_prices();
-      return evict(price_groups(), now);
+      evict(price_groups(), now);
+      // A shorter ring would drop the newest of the pages that followers have yet to read.
+      if (own_market_.reads_ahead()) evict(only(kKeyGroup), now);
+      return;
     case Saving::kLongRing:
       shorten(kFirstSection, Keep::kForSnapshots, share_of(share_, kWindowShare));
       give_up_holds(kHoldShareOverKeys);
       return shorten(kFirstSection, Keep::kForSnapshots, share_of(share_, kWindowShare));
     case Saving::kKeyPages:
-      return evict(only(kKeyGroup), now);
+      evict(only(kKeyGroup), now);
+      return evict_ahead(now);
     case Saving::kRings:
       for (const Section section : {kOtherSection, kFirstSection}) {
         if (is_over()) rings_[section].release_bytes(true);

@@ -78,6 +78,8 @@ class CachePolicy {
   [[nodiscard]] std::size_t claimed_bytes(OwnMarket::Claim claim) const {
     return claimed_bytes_[static_cast<std::size_t>(claim)];
   }
+  /// What the pages ahead of tapes' followers take, in every group.
+  [[nodiscard]] std::size_t ahead_bytes() const { return ahead_bytes_; }
   /// Pages of keys that are not to be evicted.
   void protect(std::set<PageNumber> key_pages) { protected_ = std::move(key_pages); }
   /// Call with the version of each page or row that comes, so that the ring reaches back far enough for the
@@ -147,6 +149,8 @@ class CachePolicy {
   void evict(GroupSet groups, Instant now);
   /// The same, of those with no better claim than this.
   void evict(GroupSet groups, OwnMarket::Claim claim, Instant now);
+  /// The same, of those that tapes' followers have yet to read.
+  void evict_ahead(Instant now);
   [[nodiscard]] RecodingRoom recoding_room() const;
   void weigh_own_market();
   void drop_spare_old_values();
@@ -187,6 +191,7 @@ class CachePolicy {
   Duration unheard_{};
   BySection<Duration> mending_{};
   std::array<std::size_t, 3> claimed_bytes_{};
+  std::size_t ahead_bytes_ = 0;
   Instant weighed_;
   Instant tidied_;
   Instant compacted_;

@@ -1,5 +1,7 @@
 #include "terminal/cache/own_market.h"
 
+#include <map>
+
 namespace kestrel::core {
 namespace {
 
@@ -24,11 +26,38 @@ double OwnMarket::unused_favour() const {
   return kMostFavoured - static_cast<double>(repeated_.count()) / static_cast<double>(stretches);
 }
 
+bool OwnMarket::is_ahead(const KeyRange& keys) const {
+  return std::ranges::any_of(ahead_, [&](const KeyRange& range) { return overlap(range, keys); });
+}
+
+std::size_t OwnMarket::limit_ahead(GroupSet groups, std::size_t most_bytes) {
+  ahead_until_.reset();
+  if (ahead_.empty()) return 0;
+  std::map<std::string, std::size_t> by_first_key;
+  pages_.table(kKeyGroup).each([&](PageNumber page, const CachedPage&) {
+    const KeyRange range = pages_.range_of(page);
+    for (GroupSet left = is_ahead(range) ? groups : 0; left != 0;) {
+      for (const CachedPage& slice : pages_.table(take_lowest(left)).overlapping(page))
+        by_first_key[range.lower] += sizeof slice + slice.size;
+    }
+  });
+  std::size_t bytes = 0;
+  for (const auto& [key, size] : by_first_key) {
+    if (bytes + size > most_bytes) {
+      ahead_until_ = key;
+      break;
+    }
+    bytes += size;
+  }
+  return bytes;
+}
+
 OwnMarket::Claim OwnMarket::claim_of(PageNumber page) const {
-  if ((kept_prefixes_.empty() && !favours_reads()) ||
+  if ((kept_prefixes_.empty() && !favours_reads() && ahead_.empty()) ||
       pages_.table(kKeyGroup).find(record_id(page, 0)) == nullptr)
     return Claim::kNone;
   const KeyRange range = pages_.range_of(page);
+  if (is_ahead(range) && (!ahead_until_ || range.lower < *ahead_until_)) return Claim::kAhead;
   const auto overlaps = [&](const std::string& prefix) {
     return range.contains(prefix) || range.lower.starts_with(prefix);
   };

@@ -10,7 +10,7 @@ namespace kestrel::core {
 class OwnMarket {
  public:
   /// Pages are evicted in this order.
-  enum class Claim : std::uint8_t { kNone, kRead, kKept };
+  enum class Claim : std::uint8_t { kNone, kRead, kKept, kAhead };
 
   /// `pages` must outlive it.
   OwnMarket(const PageCache& pages, std::vector<std::string> kept_prefixes)
@@ -23,6 +23,13 @@ class OwnMarket {
   /// Whether that is so of all the terminal's channels together. The whole of a small one may then be
   /// favoured.
   void set_narrow_overall(bool is_narrow) { is_narrow_overall_ = is_narrow; }
+  /// Tapes' followers have yet to read these ranges. A follower asks for few entries at a time, so unless the
+  /// pages ahead of it are kept as they pass, it moves on by only so many in each turn.
+  void read_ahead(std::vector<KeyRange> ranges) { ahead_ = std::move(ranges); }
+  [[nodiscard]] bool reads_ahead() const { return !ahead_.empty(); }
+  /// Leaves that claim to the first of their pages, as far as those take `most_bytes` in these groups.
+  /// Returns what they take.
+  std::size_t limit_ahead(GroupSet groups, std::size_t most_bytes);
   /// A page has no claim unless its keys are cached.
   [[nodiscard]] Claim claim_of(PageNumber page) const;
   /// What the pages with a claim take in these groups. One that is not cached counts as the mean of those
@@ -37,12 +44,15 @@ class OwnMarket {
     return static_cast<std::size_t>(pages_.share_before(key) * kStretches);
   }
 
+  [[nodiscard]] bool is_ahead(const KeyRange& keys) const;
   [[nodiscard]] bool favours_reads() const {
     return repeated_.any() && (is_narrow_overall_ || unused_favour() >= 0);
   }
 
   const PageCache& pages_;
   std::vector<std::string> kept_prefixes_;
+  std::vector<KeyRange> ahead_;
+  std::optional<std::string> ahead_until_;
   std::array<std::bitset<16>, kStretches> touches_;  ///< By each of the latest reads.
   std::bitset<kStretches> repeated_;
   bool is_narrow_overall_ = false;

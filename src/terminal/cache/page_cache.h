@@ -8,6 +8,10 @@
 
 namespace kestrel::core {
 
+inline bool overlap(const KeyRange& one, const KeyRange& other) {
+  return one.contains(other.lower) || other.contains(one.lower);
+}
+
 /// It keeps pages right, and leaves it to others to say which are kept. A page of keys has its range as at
 /// the ring's head, or as at its own version if that is later.
 class PageCache {

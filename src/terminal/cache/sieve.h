@@ -3,11 +3,15 @@
 // A record passes only if its page showed that it may, or an edit since then can have made it pass. So each
 // page is sifted once, whenever the cache happens to hold it, and the reports are followed from then on.
 // Pages and past reports are decoded from copies, on other threads.
+//
+// It examines no edit in a page that is known to lie outside its range, and holds few keys beyond those that
+// are wanted. Other candidates take a bit each.
 #pragma once
 
 #include "terminal/cache/heard_disks.h"
 #include "terminal/cache/page_lookup.h"
 #include "terminal/cache/row_filter.h"
+#include "terminal/cache/slot_set.h"
 
 namespace kestrel::core {
 
@@ -19,6 +23,7 @@ struct SieveSources {
   const Layout& layout;
   const HeardDisks& disks;
   Executor executor;
+  std::size_t cache_bytes = 0;
 };
 
 class Sieve {
@@ -31,7 +36,8 @@ class Sieve {
   /// Returns whether another call could do more at once. Throws FormatError.
   bool work(std::size_t wanted);
 
-  [[nodiscard]] const std::set<std::string>& keys() const { return found_.keys; }
+  /// Each with the slot in which it was found.
+  [[nodiscard]] const std::map<std::string, RecordId>& keys() const { return found_.keys; }
   /// Rises whenever the keys change.
   [[nodiscard]] std::uint64_t edition() const { return found_.edition; }
   /// Drops a key whose record does not pass at the rings' heads, or at the pinned version.
@@ -47,25 +53,37 @@ class Sieve {
   /// Whether it is pinned, and the cache no longer shows what has changed since.
   [[nodiscard]] bool is_lost() const { return is_lost_; }
   /// About what it holds between jobs.
-  [[nodiscard]] std::size_t memory_bytes() const { return 96 * found_.keys.size() + 48 * found_.waiting(); }
+  [[nodiscard]] std::size_t memory_bytes() const;
 
  private:
   friend class Sieves;
 
+  /// The pages that may have keys of the range, at the pinned version or else from now on.
+  struct Scope {
+    /// Until it is known, every page may.
+    [[nodiscard]] bool is_known() const { return !reached; }
+
+    std::set<PageNumber> pages;
+    std::optional<std::string> reached = "";  ///< The first key whose page may not be among those.
+    bool has_moved = false;                   ///< One of them has had another range since the pinned version.
+  };
   struct Findings {
     [[nodiscard]] std::size_t waiting() const { return edited.size() + slots.size(); }
 
     bool has_read_rings = false;
     std::map<GroupIndex, std::vector<bool>> taken;  ///< The pages that need no more sifting.
     std::optional<std::string> reached = "";        ///< The first key whose page may not be among those.
-    Version latest = 0;                             ///< Of the pages that were used.
-    std::set<RecordId> edited;                      ///< The slots that are yet to be screened.
-    std::set<RecordId> slots;                       ///< Whose keys are yet to be looked up.
-    std::set<std::string> keys;
+    Version latest = 0;                             ///< Of the pages, ranges and keys that were used.
+    Scope scope;
+    SlotSet edited;  ///< The slots that are yet to be screened.
+    SlotSet slots;   ///< Whose keys are yet to be looked up.
+    std::map<std::string, RecordId> keys;
+    std::optional<std::string> cutoff;  ///< No key from this one on is held,
+    SlotSet parked;                     ///< but its slot is, until the earlier keys run short.
     std::uint64_t edition = 1;
   };
   struct Sifting {
-    Job<std::vector<RecordId>> job;
+    Job<SlotSet> job;
     std::optional<std::string> horizon;  ///< As it stands without this job and the later ones.
     bool is_of_edits = false;
   };
@@ -76,8 +94,11 @@ class Sieve {
   };
 
   /// `edits` are a report's for the filter's fields, and those that empty slots.
-  void follow(Version version, std::span<const Edit> edits);
+  void follow(Version version, std::span<const RangeChange> ranges, std::span<const Edit> edits);
   void start_again();
+  /// Goes on through the cached pages of keys.
+  void find_scope();
+  [[nodiscard]] bool is_in_scope(PageNumber page) const;
   /// Has the rings' reports sifted: all of them, or those after the pinned version.
   void read_rings();
   [[nodiscard]] bool is_taken(PageNumber page, GroupIndex group) const;
@@ -86,13 +107,14 @@ class Sieve {
   bool take(PageNumber page, std::vector<CopiedPage>& copies);
   /// Of a cached page of keys.
   KeyRange range_of(PageNumber page);
-  std::vector<CopiedPage> take_pages(std::size_t wanted);
+  std::vector<CopiedPage> take_pages();
   [[nodiscard]] bool has_room_for_slots() const;
   /// Drops the edited slots that the cached pages rule out. Most edits are differences, which alone rule out
   /// nothing, and beyond the cache each record that had to be read for that would take a turn.
   void screen_edited();
   /// Returns whether it stopped at its limit.
   bool look_up_slots();
+  void add_key(std::string key, RecordId id);
   /// Leaves only those keys, from pages later than the pinned version, that had their slots then.
   void rewind(std::vector<ItemCopy>& keys);
 
@@ -103,6 +125,7 @@ class Sieve {
   Findings found_;
   std::deque<Sifting> jobs_;
   std::size_t pages_in_job_ = 1;
+  std::size_t most_wanted_ = 0;  ///< By any of its readers.
   std::uint64_t doubts_ = 0;
   bool awaits_pages_ = false;
   bool is_lost_ = false;
@@ -116,7 +139,8 @@ class Sieves {
   /// `filter` was made from `where`.
   std::shared_ptr<Sieve> open(const std::vector<Match>& where, std::shared_ptr<const RowFilter> filter,
                               const KeyRange& range);
-  /// One for a snapshot's version, which goes on from what an idle sieve has found.
+  /// One for a snapshot's version, which the first ring has reached. It goes on from what an idle sieve has
+  /// found.
   std::shared_ptr<Sieve> pin(const Sieve& current, Version version);
 
   /// Call with each report, before its ring takes it. Throws FormatError.

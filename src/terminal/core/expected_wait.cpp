@@ -115,6 +115,9 @@ Pending describe_wait(const Read& read, const LocalCache& cache, const wire::Bea
   const GroupSet groups = read.choice() ? read.choice()->groups : ~GroupSet{0};
   if ((groups & beacon.live_groups()) != 0)
     return {Condition::kUnknownFormat, kLiveCode, shortfall.records_held, shortfall.records_wanted};
+  if (read.query().is_search() && shortfall.records_held == shortfall.records_wanted &&
+      !shortfall.keys_unknown && !cache.policy().lacks_pages(groups & cache.layout().all_groups()))
+    return {pending.condition, "searching the cache", shortfall.records_held, shortfall.records_wanted};
   if (shortfall.keeps_growing && !cache.policy().has_room_for_all()) pending.reason += kChangingSearch;
   const GroupSet missing = missing_groups(shortfall, groups);
   Duration period = longest_period(missing, beacon);

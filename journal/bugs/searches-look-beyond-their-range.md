@@ -1,0 +1,19 @@
+# Searches examined and held what lay outside their range and their limit
+
+**Found by** two model testers.
+
+| How it showed | Cause |
+|---|---|
+| Twenty searches of 100 keys each stopped every read for 5 s, and opened gaps. | Every changed price in the channel was a candidate of each, in a tree of 48 bytes a slot. |
+| A sorted read of a small prefix never ended while keys were listed elsewhere. | Each listing was a candidate, and waited for its page of keys. |
+| A snapshot's search aborted when keys were deleted under another prefix. | Any closed page might have had its records. |
+| A watch of ten records was refused when the market opened. | It kept the key of every match. |
+
+**Fix.** A sieve learns from the pages of keys which pages its range has, adds those that gain a part of it, and ignores all others. For a snapshot those are the present pages if none has changed
+its range since, and otherwise also every page that has. Candidates take a bit each. Keys beyond the limit and a spare thirty-second of the cache go back to being bits, and are looked up again when the earlier ones run short.
+
+Dropping such keys and sifting again was the first idea. A search whose candidates mostly fail would then have found the same ones again for ever.
+
+**Cost.** Beyond the cache, a watch that runs through its spare keys waits for pages of keys again.
+
+**Test.** `SearchFarBeyondTheCache.OfASmallPrefixEndsThoughEveryOtherPriceKeepsChanging`, `SearchOfClosedPages.AnswersASnapshotUnderAnotherPrefix` and `Search.HoldsFewOfTheMatchesBeyondItsLimitAndFindsThemWhenTheyAreDue`.
