@@ -7,7 +7,9 @@
 #include <charconv>
 
 #include "base/os/checked_file.h"
+#include "base/os/checked_pieces.h"
 #include "server/checkpoint/checkpoint_codec.h"
+#include "server/checkpoint/revised_copy.h"
 
 namespace kestrel::checkpoint {
 namespace {
@@ -62,6 +64,28 @@ void write_snapshot(const std::filesystem::path& file, Snapshot snapshot, const 
 Checkpoint read_checkpoint(const std::filesystem::path& file, const ForEach& for_each) {
   os::CheckedFileReader reader(file, kFormat);
   return decode_checkpoint([&] { return reader.next(); }, expand, for_each);
+}
+
+void copy_revised(const std::filesystem::path& file, const std::function<Bytes(ByteView)>& revise,
+                  const std::function<void(ByteView)>& write) {
+  constexpr std::size_t kPieceOfServerState = 1;
+  constexpr std::size_t kPartBytes = std::size_t{1} << 20U;
+  os::CheckedFileReader reader(file, kFormat);
+  Bytes part;
+  Writer out(part);
+  std::uint64_t checksum = 0;
+  os::put_opening(out, checksum, {kFormat.name, reader.version()});
+  for (std::size_t place = 0; const std::optional<ByteView> piece = reader.next(); ++place) {
+    if (place == kPieceOfServerState) {
+      os::put_piece(out, checksum, compress(revise(expand(*piece))));
+    } else {
+      os::put_piece(out, checksum, *piece);
+    }
+    for (; part.size() >= kPartBytes; part.erase(part.begin(), part.begin() + kPartBytes))
+      write(ByteView(part).first(kPartBytes));
+  }
+  os::put_end(out, checksum);
+  write(part);
 }
 
 FeedId read_feed_of(const std::filesystem::path& file) {

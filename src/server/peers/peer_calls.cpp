@@ -2,11 +2,13 @@
 
 #include "base/os/clock.h"
 #include "base/os/file.h"
+#include "server/checkpoint/revised_copy.h"
 #include "server/cluster/archive_certificate.h"
 #include "server/cluster/listed_callers.h"
 #include "server/cluster/rpc_server.h"
 #include "server/cluster/supervisor_link.h"
 #include "server/etcd_log/rpc.h"
+#include "server/peers/for_archives.h"
 #include "server/peers/part_settings.h"
 #include "server/peers/peer.grpc.pb.h"
 
@@ -164,7 +166,7 @@ checkpoint::CheckpointFile PeerClient::fetch_checkpoint(const std::filesystem::p
   Reader heading(as_bytes(piece.body()));
   checkpoint::CheckpointFile file{.lineage = heading.varint(), .version = heading.varint()};
   file.path = checkpoint::checkpoint_path(folder, file.lineage, file.version);
-  os::AtomicFile copy(file.path);
+  os::AtomicFile copy(file.path, os::kPrivateFile);
   while (pieces->Read(&piece)) copy.write(as_bytes(piece.body()));
   connection_->check(pieces->Finish());
   copy.commit();
@@ -191,20 +193,23 @@ class PeerServer::Service final : public Peer::Service {
     return grpc::Status::OK;
   }
 
-  grpc::Status FetchCheckpoint(grpc::ServerContext* /*context*/, const Envelope* request,
+  grpc::Status FetchCheckpoint(grpc::ServerContext* context, const Envelope* request,
                                grpc::ServerWriter<Envelope>* pieces) override {
     return attempt(*request, [&] {
       const std::optional<checkpoint::CheckpointFile> file = handlers_.newest_checkpoint();
       if (!file) throw InputError("it holds no checkpoint yet");
       const os::Descriptor source = os::open_for_reading(file->path);
+      const auto send = [&](ByteView bytes) {
+        if (!pieces->Write(envelope_of(feed_, bytes))) throw InputError("the transfer was cut off");
+      };
       Bytes piece;
       Writer(piece).varint(file->lineage);
       Writer(piece).varint(file->version);
-      while (!piece.empty()) {
-        if (!pieces->Write(envelope_of(feed_, piece))) throw InputError("the transfer was cut off");
-        piece.resize(kPieceBytes);
-        piece.resize(os::read_fully(source, piece));
-      }
+      send(piece);
+      if (cluster::is_archive(*context->auth_context()))
+        return checkpoint::copy_revised(file->path, server_state_for_archive, send);
+      piece.resize(kPieceBytes);
+      while (const std::size_t count = os::read_fully(source, piece)) send(ByteView(piece).first(count));
     });
   }
 
