@@ -4,6 +4,7 @@
 #include <map>
 
 #include "format/page_codec/page_codec.h"
+#include "server/store/store.h"
 
 namespace kestrel::broadcast {
 
@@ -37,7 +38,16 @@ class ModelShelf {
     models_.clear();
   }
 
+  /// That channel has let go of all the keys that so many splits took from it. Models that it learned before
+  /// hold their words.
+  void note_splits(const store::Store& channel, std::size_t count) { splits_[&channel] = count; }
+  [[nodiscard]] std::size_t splits_of(const store::Store& channel) const {
+    const auto known = splits_.find(&channel);
+    return known == splits_.end() ? 0 : known->second;
+  }
+
  private:
+  std::map<const store::Store*, std::size_t> splits_;
   bool lends_ = true;
   std::map<GroupIndex, std::map<std::size_t, page_codec::PageCodec>> models_;
 };

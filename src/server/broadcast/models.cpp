@@ -49,6 +49,7 @@ struct Training {
   std::size_t terminal_cache_bytes = 0;
   std::size_t page_count = 0;
   Loans loans;
+  bool replaces_all = false;
 
   [[nodiscard]] GroupModel tried(GroupIndex group, GroupModel model) const {
     store::ColumnPool pool;
@@ -82,7 +83,7 @@ struct Training {
         roomy || (group > kFirstGroup && (ValuedGroups(schema).all() & only(group)) != 0);
     if (in_short_segments && !loans.contains(group))
       fresh = tried(group, {group, page_training::shortened(fresh.codec, page_training::budget_of(group))});
-    if (group >= current.size()) return fresh;
+    if (group >= current.size() || replaces_all) return fresh;
     GroupModel old = tried(group, current[group]);
     const bool quicker =
         in_short_segments && static_cast<double>(fresh.codec.segment_rows()) <
@@ -132,8 +133,9 @@ GroupSet Models::due(Instant now, bool sending, std::span<const double> bytes) {
     const bool changing = record_bytes > results.least_record_bytes * kMostDrift ||
                           records > 2 * results.records + kSlotsPerPage;
     const bool outdated = changing || now - results.trained > results.patience;
-    const bool improvable = sending && !lacking && !shelf_->is_improving &&
-                            (results.rough || (outdated && now >= std::max(rested, shelf_->rested)));
+    const bool improvable =
+        sending && !lacking && !shelf_->is_improving &&
+        (results.rough || may_hold_others_words() || (outdated && now >= std::max(rested, shelf_->rested)));
     if (group < models_.size() && !improvable) continue;
     groups |= only(group);
     const Duration patience =
@@ -172,7 +174,9 @@ void Models::start_training(GroupSet groups, std::size_t max_model_bytes, std::s
                     max_model_bytes,
                     terminal_cache_bytes,
                     store_.page_count(),
-                    loans(max_model_bytes)};
+                    loans(max_model_bytes),
+                    may_hold_others_words()};
+  splits_in_training_ = rough && !models_.empty() ? splits_ : shelf_->splits_of(store_);
   if (!rough) turn_ = &shelf_->is_improving;
   if (starts_rough(store_) && models_.size() + training.loans.size() < results_.size())
     turn_ = &shelf_->first_is_coming;
@@ -195,6 +199,7 @@ bool Models::maintain(Instant now, bool sending, std::span<const double> bytes, 
   }
   if (!training_ || !training_->done()) return false;
   std::vector<GroupModel> trained = training_->take();
+  splits_ = splits_in_training_;
   rested_ = now + 2s + 2 * (now - training_began_);
   if (turn_ == &shelf_->is_improving) shelf_->rested = rested_;
   for (std::size_t group = 0; turn_ != nullptr && starts_rough(store_) && group < trained.size(); ++group)
@@ -248,6 +253,7 @@ void Models::adopt(const wire::ModelFrame& frame) {
   adopted.bytes_per_page = models_[frame.group].bytes_per_page;
   adopted.least_bytes_per_page = models_[frame.group].least_bytes_per_page;
   models_[frame.group] = std::move(adopted);
+  splits_ = 0;
 }
 
 }  // namespace kestrel::broadcast

@@ -36,7 +36,7 @@ class Models {
 
   /// Starts training where it is due and collects what has finished. Returns whether a model changed. Only
   /// the sender replaces a model: a group's rough first one, and any when the `bytes` that its group takes on
-  /// air have drifted up.
+  /// air have drifted up. On a feed with seats, it replaces all once a split has taken keys away.
   bool maintain(Instant now, bool sending, std::span<const double> bytes, std::size_t max_model_bytes,
                 std::size_t terminal_cache_bytes);
   /// One that has yet to train its own takes the sender's once it has heard them all.
@@ -62,6 +62,7 @@ class Models {
     bool follows_rough = false;  ///< What it saves then says nothing of the data.
   };
 
+  [[nodiscard]] bool may_hold_others_words() const { return splits_ < shelf_->splits_of(store_); }
   GroupSet due(Instant now, bool sending, std::span<const double> bytes);
   /// Whether it waits for another channel to learn a model that it lacks.
   [[nodiscard]] bool awaits_loan(std::size_t max_model_bytes) const;
@@ -77,7 +78,10 @@ class Models {
   std::vector<GroupModel> models_;
   std::vector<GroupModel> overheard_;  ///< Of the first groups, while it has no models.
   std::vector<Results> results_;
+  /// How many splits the models are known to have been learned after. Nothing is known of another server's.
+  std::size_t splits_ = 0;
   std::optional<Job<std::vector<GroupModel>>> training_;
+  std::size_t splits_in_training_ = 0;
   bool* turn_ = nullptr;  ///< The shelf's flag that it has raised for that training, if any.
   Instant training_began_;
   Instant rested_;

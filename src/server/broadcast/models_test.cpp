@@ -17,12 +17,12 @@ constexpr std::size_t kModelBytes = 60'000;
 constexpr std::size_t kCacheBytes = 64'000'000;
 
 /// Its names come from a list that is too long to be learned from a few pages.
-store::Store listed_names(std::uint64_t list = 1) {
+store::Store listed_names(std::uint64_t list = 1, std::size_t count = 40'000) {
   store::StoreBuilder builder(quote_schema());
   std::mt19937_64 random(list);  // NOLINT(cert-*): tests must repeat
   std::vector<std::string> names(1500);
   for (std::string& name : names) name = fmt::format("{:x}", random());
-  for (std::size_t number = 0; number < 40'000; ++number)
+  for (std::size_t number = 0; number < count; ++number)
     builder.add({numbered_key(number), std::int64_t{1}, Value(), names[random() % names.size()]});
   return builder.finish();
 }
@@ -50,6 +50,25 @@ TEST(Models, AreNotLearnedAgainByASuccessorThatHasAdoptedLastingOnes) {
   // With room to spare, any training would bring shorter segments.
   standby.maintain(now, true, {}, kModelBytes, kCacheBytes);
   EXPECT_EQ(standby.of(kNames).id, sender.of(kNames).id);
+}
+
+TEST(Models, AreReplacedOnceAfterASplitThoughTheOldOnesDoAsWell) {
+  store::Store store = listed_names();
+  const auto shelf = std::make_shared<ModelShelf>();
+  const Instant now(std::chrono::hours(1));
+  Models sender(store, at_once, shelf);
+  for (int round = 0; round < 2; ++round) sender.maintain(now, true, {}, kModelBytes, 1);
+  Models successor(store, at_once, shelf);
+  for (std::size_t group = 0; group < sender.count(); ++group)
+    successor.adopt({static_cast<GroupIndex>(group), sender.of(static_cast<GroupIndex>(group)).bytes});
+  const wire::ModelId before = sender.of(kNames).id;
+  store = listed_names(1, 39'000);
+  shelf->note_splits(store, 1);
+  for (Models* models : {&sender, &successor}) {
+    EXPECT_TRUE(models->maintain(now, true, {}, kModelBytes, 1));
+    EXPECT_NE(models->of(kNames).id, before);
+    EXPECT_FALSE(models->maintain(now, true, {}, kModelBytes, 1));
+  }
 }
 
 TEST(Models, HaveShorterSegmentsOnlyWhileTheCacheHasRoomToSpare) {

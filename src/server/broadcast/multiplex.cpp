@@ -149,6 +149,7 @@ void Multiplex::forget_old_reports(Instant now) {
 
 void Multiplex::replan(Instant now) {
   forget_old_reports(now);
+  note_finished_splits();
   unused_air_.settle(now - std::exchange(planned_, now).value_or(now));
   std::vector<AirNeed> needs;
   needs.reserve(members_.size());

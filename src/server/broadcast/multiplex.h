@@ -107,6 +107,8 @@ class Multiplex {
   /// A channel with a cap is taken for a carrier of its own, and the others share one.
   void add_keys(Instant now, std::vector<Bytes>& datagrams);
   void describe_link_to_files();
+  /// On a feed with seats, a channel must then learn its models anew.
+  void note_finished_splits();
   void add_files(Instant now, std::vector<Bytes>& datagrams);
   void poll_channels(Instant now, std::vector<Bytes>& datagrams, Duration lead);
   void replan(Instant now);

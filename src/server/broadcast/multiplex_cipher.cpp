@@ -12,6 +12,16 @@ void Multiplex::follow_seats(const seats::SeatState& state) {
   if (is_first) change_settings(settings_);
 }
 
+void Multiplex::note_finished_splits() {
+  if (!cipher_) return;
+  const auto splits = static_cast<std::size_t>(
+      std::ranges::count_if(stores().schema().channels.routes,
+                            [](const KeyRoute& route) { return route.since > 0 && !route.filling(); }));
+  for (const ChannelIndex channel : channels()) {
+    if (stores().spare_copies(channel) == 0) shelf_->note_splits(stores()[channel], splits);
+  }
+}
+
 void Multiplex::poll(Instant now, std::vector<Bytes>& datagrams, Duration lead) {
   add_keys(now, datagrams);
   add_files(now, datagrams);
