@@ -297,6 +297,18 @@ def test_a_web_socket_takes_the_body_that_a_post_does_and_counts_for_what_has_co
     assert b'{"state":"live"' in sockets[0].recv(100, socket.MSG_WAITALL)
 
 
+def test_a_web_socket_that_is_never_hung_up_does_not_keep_the_daemon_from_stopping(feed, tmp_path):
+    body = b'{"keys": ["K0001"]}'
+    daemon = Daemon(feed, tmp_path)
+    with contextlib.closing(http.client.HTTPConnection("127.0.0.1", daemon.port)) as connection, daemon:
+        link = open_web_socket(connection, "/v1/watch")
+        for text in b"application/json", body:
+            link.sendall(bytes([0x81, 0x80 + len(text)]) + bytes(4) + text)
+        link.sendall(b"\x88\x82" + bytes(4) + (1000).to_bytes(2, "big"))
+        while link.recv(65_536):
+            pass
+
+
 def test_it_listens_only_on_loopback_and_never_shares_a_port(daemon, feed):
     for address, words in (("0.0.0.0:7800", "not a loopback"), (f"127.0.0.1:{daemon.port}", "in use")):
         done = kestrel("terminal", "--config", feed.terminal_config, "--listen", address, check=False)

@@ -55,6 +55,19 @@ void Transport::begin_tls_with(const std::string& host, TlsIdentity& authority,
   tls_->async_handshake(asio::ssl::stream_base::client, std::move(then));
 }
 
+void Transport::hang_up(std::function<void()> then) {
+  boost::system::error_code ignored;
+  socket().shutdown(Tcp::socket::shutdown_send, ignored);  // NOLINT(*-unused-return-value, cert-err33-c)
+  const auto unread = std::make_shared<std::array<char, 2048>>();
+  boost::beast::tcp_stream::async_read_some(
+      asio::buffer(*unread),
+      [this, unread, then = std::move(then)](boost::system::error_code error, std::size_t) {
+        if (!error) return hang_up(then);
+        close();
+        then();
+      });
+}
+
 void Transport::transfer(const BufferList<asio::mutable_buffer>& into, std::function<Outcome> then) {
   tls_ ? tls_->async_read_some(into, std::move(then))
        : boost::beast::tcp_stream::async_read_some(into, std::move(then));

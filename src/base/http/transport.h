@@ -36,8 +36,10 @@ class Transport : public boost::beast::tcp_stream {
 
   /// How Beast ends a WebSocket.
   template <class Handler>
-  friend void async_teardown(boost::beast::role_type role, Transport& transport, Handler&& handler) {
-    async_teardown(role, static_cast<boost::beast::tcp_stream&>(transport), std::forward<Handler>(handler));
+  friend void async_teardown(boost::beast::role_type /*role*/, Transport& transport, Handler&& handler) {
+    transport.hang_up([held = std::make_shared<std::decay_t<Handler>>(std::forward<Handler>(handler))] {
+      std::move (*held)(boost::system::error_code());
+    });
   }
 
  private:
@@ -59,6 +61,9 @@ class Transport : public boost::beast::tcp_stream {
   }
   void transfer(const BufferList<asio::mutable_buffer>& into, std::function<Outcome> then);
   void transfer(const BufferList<asio::const_buffer>& from, std::function<Outcome> then);
+
+  /// Sends its end, and closes at the client's or at the timeout. Beast's own way would wait for ever.
+  void hang_up(std::function<void()> then);
 
   struct Tls;
   std::unique_ptr<Tls> tls_;
