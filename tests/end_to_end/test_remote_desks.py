@@ -174,6 +174,40 @@ def test_a_change_of_tokens_keeps_who_may_read_their_file(tmp_path):
     assert file.stat().st_mode & 0o777 == 0o660
 
 
+def test_a_removed_tokens_name_passes_only_to_the_same_holder(tmp_path):
+    tokens = "--tokens", tmp_path / "tokens.toml"
+    for action, name in ("add", "desk7"), ("remove", "desk7"), ("add", "desk"):
+        kestrel("token", action, name, *tokens)
+    assert "--same-holder" in kestrel("token", "add", "desk7", *tokens, check=False).stderr
+    kestrel("token", "add", "desk7", "--same-holder", *tokens)
+
+
+def test_a_restore_from_before_a_split_gives_a_token_nothing_that_it_was_kept_from(make_feed, tmp_path):
+    feed, tokens = make_feed(), ("--tokens", tmp_path / "tokens.toml")
+    config = feed.servers[0].config
+    kestrel("backup", tmp_path / "backup", "--config", config)
+    kestrel("add-channel", "late", "K09", "--config", config)
+    secret = kestrel("token", "add", "desk", "--channels", "rest", *tokens).stdout.strip()
+    daemon = Daemon(feed, tmp_path / "state")
+    daemon.options += tokens
+    refused = [{"key": "K0901", "status": "not_entitled"}]
+
+    def read():
+        return daemon.call(f"/v1/read?key=K0901&token={secret}")
+
+    with daemon:
+        assert read()[1]["records"] == refused
+        wait_until(lambda: list((tmp_path / "state").glob("*.channels")), "the note of the channels")
+    feed.servers[0].stop()
+    feed.restore(tmp_path / "backup")
+    feed.start()
+    with daemon:
+        status, answer = read()
+        assert status == 403 and "no longer has the channel late" in answer["reason"]
+        kestrel("add-channel", "late", "K09", "--config", config)
+        wait_until(lambda: read()[1].get("records") == refused, "the channel's return")
+
+
 def test_it_listens_off_loopback_only_with_both_tls_and_tokens(site):
     tokens, open_address = ["--tokens", site.tokens], f"{HOST}:{PORT + 1}"
     for options in (

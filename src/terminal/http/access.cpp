@@ -87,6 +87,7 @@ void Client::refuse_if_withdrawn() const {
 void Client::count_answer(std::size_t records) const {
   refuse_if_withdrawn();
   if (!token_) return;
+  token_->check_channels();  // After the answer was made, so these are no older than its own.
   ++token_->use->answers;
   token_->use->records += records;
 }

@@ -41,6 +41,31 @@ void Tokens::reload() {
     take("");
     throw;
   }
+  note_channels();
+}
+
+void Tokens::follow_channels(std::function<std::vector<std::string>()> names, std::filesystem::path file) {
+  channel_names_ = std::move(names);
+  beside_.emplace(std::move(file));
+}
+
+void Tokens::note_channels() {
+  if (!beside_) return;
+  const std::vector<std::string> present = channel_names_();
+  const std::lock_guard lock(mutex_);
+  for (const auto& [digest, token] : tokens_) beside_->lost_to(token->entry, present);
+  beside_->save();
+}
+
+void Tokens::check_channels(const TokenEntry& token) {
+  if (!beside_ || token.channels.empty()) return;
+  const std::vector<std::string> present = channel_names_();
+  const std::lock_guard lock(mutex_);
+  if (const std::optional<std::string> lost = beside_->lost_to(token, present)) {
+    throw HttpRefusal(403,
+                      "the feed no longer has the channel " + *lost +
+                          ", which this token may not read. Add the channel again, or replace the token");
+  }
 }
 
 void Tokens::take(const std::string& text) {
@@ -53,7 +78,8 @@ void Tokens::take(const std::string& text) {
       next.insert(tokens_.extract(known));
     } else {
       const auto use = uses_.try_emplace(entry.name, std::make_shared<TokenUse>()).first;
-      next[entry.sha256] = std::make_shared<Token>(Token{entry, use->second});
+      next[entry.sha256] =
+          std::make_shared<Token>(Token{entry, use->second, {}, [this, entry] { check_channels(entry); }});
     }
   }
   for (const auto& [digest, gone] : std::exchange(tokens_, std::move(next))) gone->withdrawn.request_stop();

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/config/settings_table.h"
 #include "base/http/page_server.h"
 #include "base/os/clock.h"
 #include "base/os/descriptor_limit.h"
@@ -46,6 +47,12 @@ void attend_until_stopped(const Terminal& terminal, const std::function<void(boo
     malloc_trim(0);  // Gives back what large answers left behind.
     trimmed = os::local_now();
   }
+}
+
+std::vector<std::string> channel_names(const Terminal& terminal) {
+  std::vector<std::string> names;
+  std::ranges::transform(terminal.status().channels, std::back_inserter(names), &ChannelStatus::name);
+  return names;
 }
 
 /// `problem` is what was last logged.
@@ -131,6 +138,11 @@ struct RunTerminal {
     const std::unique_ptr<Terminal> terminal = terminal_flags.open(
         {.wrap_source = std::bind_front(&inbox::FileReceiver::tap, &receiver), .sharing = Sharing::kMachine});
     FileReception files(receiver, valuation::own_layout_folder());
+    if (access.tokens) {
+      access.tokens->follow_channels(
+          [&] { return channel_names(*terminal); },
+          settings.state_folder / (config::feed_id_text(settings.feed) + ".channels"));
+    }
     access.secret_file = local_access.secret_file = settings.state_folder / "page.key";
     os::Descriptor announcement;
     bool warned = false;

@@ -16,6 +16,7 @@ struct ChangeTokens {
   std::string action;
   std::string file;
   http::TokenEntry entry;
+  bool is_same_holder = false;
 
   void declare(CLI::App& app) {
     app.add_option("action", action, "What to do")
@@ -27,6 +28,17 @@ struct ChangeTokens {
                    "The channels that it may read, split by commas. Otherwise all")
         ->delimiter(',')
         ->allow_extra_args(false);
+    app.add_flag("--same-holder", is_same_holder, "It gets what a removed token of that name has saved");
+  }
+
+  /// One name on each line. They stand apart, since a daemon refuses a file of tokens with anything else in
+  /// it.
+  [[nodiscard]] std::string removed_names() const {
+    return std::filesystem::exists(file + ".removed") ? std::string(as_text(os::read_file(file + ".removed")))
+                                                      : "";
+  }
+  [[nodiscard]] bool was_removed() const {
+    return ('\n' + removed_names()).find('\n' + entry.name + '\n') != std::string::npos;
   }
 
   [[nodiscard]] std::vector<http::TokenEntry> load() const {
@@ -65,8 +77,13 @@ struct ChangeTokens {
     if (action == "remove") {
       if (std::erase_if(tokens, [&](const auto& token) { return token.name == entry.name; }) == 0)
         throw InputError("there is no token called " + in_quotes(entry.name));
+      if (!was_removed()) os::write_file(file + ".removed", as_bytes(removed_names() + entry.name + '\n'));
       save(tokens);
       return 0;
+    }
+    if (was_removed() && !is_same_holder) {
+      throw InputError("daemons keep the portfolios of the removed token " + in_quotes(entry.name) +
+                       " under its name. Choose another, or give --same-holder");
     }
     const std::string secret = http::new_token_secret();
     entry.sha256 = http::digest_of_token(secret);

@@ -46,7 +46,8 @@ std::set<fs::path> precious_files(const DaemonFolders& folders) {
   if (!exists(folders.state)) return names;
   for (const fs::directory_entry& entry : fs::directory_iterator(folders.state)) {
     const fs::path type = entry.path().extension();
-    if ((type == ".floor" || type == ".keys" || type == ".key") && entry.is_regular_file())
+    if ((type == ".floor" || type == ".keys" || type == ".key" || type == ".channels") &&
+        entry.is_regular_file())
       names.insert(entry.path().filename());
   }
   return names;
