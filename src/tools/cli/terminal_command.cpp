@@ -49,10 +49,13 @@ void attend_until_stopped(const Terminal& terminal, const std::function<void(boo
   }
 }
 
-std::vector<std::string> channel_names(const Terminal& terminal) {
-  std::vector<std::string> names;
-  std::ranges::transform(terminal.status().channels, std::back_inserter(names), &ChannelStatus::name);
-  return names;
+void follow_channels(http::Tokens& tokens, const Terminal& terminal, const config::TerminalConfig& settings) {
+  const auto names = [&terminal] {
+    std::vector<std::string> all;
+    std::ranges::transform(terminal.status().channels, std::back_inserter(all), &ChannelStatus::name);
+    return all;
+  };
+  tokens.follow_channels(names, settings.state_folder / (config::feed_id_text(settings.feed) + ".channels"));
 }
 
 /// `problem` is what was last logged.
@@ -138,11 +141,7 @@ struct RunTerminal {
     const std::unique_ptr<Terminal> terminal = terminal_flags.open(
         {.wrap_source = std::bind_front(&inbox::FileReceiver::tap, &receiver), .sharing = Sharing::kMachine});
     FileReception files(receiver, valuation::own_layout_folder());
-    if (access.tokens) {
-      access.tokens->follow_channels(
-          [&] { return channel_names(*terminal); },
-          settings.state_folder / (config::feed_id_text(settings.feed) + ".channels"));
-    }
+    if (access.tokens) follow_channels(*access.tokens, *terminal, settings);
     access.secret_file = local_access.secret_file = settings.state_folder / "page.key";
     os::Descriptor announcement;
     bool warned = false;
