@@ -88,8 +88,10 @@ A first run had stopped, since the script killed a moved server's old machine be
 
 The cluster's 200 tests were run once on Debian 13's etcd 3.5.16. One failed, since it damaged random bytes of a file that 3.5 pads with 16 MB of zeros. It now damages those in use, and passes on both.
 
-## What it cannot do
+## What it could not do in 0.7.0
+
+[Marks of each run](whose-memory-it-is.md) and [a wait before airing](airing-what-is-remembered.md) have since closed most of this.
 
 A snapshot of a virtual machine with its memory defeats it, as it defeated the process's own memory. So does a run of release 0.6.0, which keeps none, followed by a copy from just before that run.
 A copy that is proved may lack a version which was committed but not saved. A silent server that had applied it then says "two histories" when it returns, and its disk must be emptied.
-That version may have aired. Each generation has its own lineage, so a terminal that heard it drops its cache and mixes nothing, but it does see a rewind. That is [still open](bugs/aired-version-taken-back.md).
+That version may have aired. Each generation has its own lineage, so a terminal that heard it drops its cache and mixes nothing, but it does see a rewind. That was [a bug](bugs/aired-version-taken-back.md).

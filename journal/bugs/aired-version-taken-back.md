@@ -1,4 +1,4 @@
-# A version that has aired can be taken back (open)
+# A version that had aired could be taken back
 
 **Found by** the simulation of the supervisors, as [the memory](../memory.md) was built. It came with that cure, since a crashed majority used to wait for every server.
 
@@ -20,7 +20,7 @@ So this is a trade, and no limit of every program.
 
 ## What was weighed
 
-None of these was built.
+None of these was built for 0.7.0.
 
 | Option | Verdict |
 |---|---|
@@ -33,7 +33,7 @@ None of these was built.
 
 A second model found the two stories sound, and the "only" too strong: with at most one old disk, a version could also air once one more disk than a majority has it. That stops the air whenever one of three servers is off.
 
-**What to do.** Reboot a machine whose disk is put back, or delete its file in `/dev/shm`. The servers then wait for the silent one.
+**Fix.** The broadcaster has a majority remember each commit before it applies or airs it, and a server that remembers a commit which the best log lacks does not count as proved.
+[The design](../airing-what-is-remembered.md) has the cost.
 
-**Tests.** `test_a_version_that_has_aired_outlasts_a_copy_from_just_before_it` plays that story on real servers, as a strict expected failure. It also demands that the acknowledged write is kept.
-The simulation's judge allows the loss only if a proved copy answers, no disk that answers has the version, and a silent one has. It counts such stories, and still checks the order of their generations.
+**Tests.** `test_a_version_that_has_aired_outlasts_a_copy_from_just_before_it` is now a plain test, with and without the stall. The simulation's judge allows no loss of an aired version, and `MEMORY_UNTOLD` shows the fault in the model.

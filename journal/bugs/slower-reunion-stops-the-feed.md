@@ -9,6 +9,6 @@
 
 **Fix.** `survive` and `reunite` ask again just before the stop, and are refused if any server has begun a later history. It costs one more question to each server.
 
-**Left.** A command that is paused between that question and the stop still does the same.
+**A second fix.** A command that was paused between that question and the stop still did the same. The stop now names the history that the command saw, and a server with a later one refuses it.
 
-**Test.** `test_the_slower_of_two_reunions_does_not_stop_the_feed` fails without the fix.
+**Test.** `test_the_slower_of_two_reunions_does_not_stop_the_feed` fails without the first fix, and `Supervisor.StandsDownOnlyForACommandThatKnowsItsHistoryAndCanResume` without the second.

@@ -18,7 +18,7 @@ bool disk_holds(const Machine& machine, const Receipt& write) {
   return log != nullptr && log->contents().holds(write);
 }
 
-/// The known rewind: only silent servers still have that write, and a copy passes for a current disk.
+/// Only silent servers still have that write, and a copy passes for a current disk.
 bool is_hidden_by_proved_copy(const World& world, const cluster::MemberStatuses& statuses,
                               const Receipt& write) {
   bool has_proved_copy = false;
@@ -31,6 +31,15 @@ bool is_hidden_by_proved_copy(const World& world, const cluster::MemberStatuses&
       has_proved_copy = true;
   }
   return has_proved_copy && is_held;
+}
+
+/// Its disk holds less than its own server remembers having applied.
+bool is_known_to_be_old(const Machine& machine) {
+  const cluster::Memory& memory = machine.core ? machine.core->memory() : machine.memory;
+  const MemberLog* log = machine.disk.best_log();
+  const cluster::LogPosition held = log != nullptr ? log->position() : cluster::LogPosition();
+  return machine.harm == Machine::Harm::kOld &&
+         std::pair(held.generation, held.head) < std::pair(memory.generation, memory.reach.head);
 }
 
 }  // namespace
@@ -52,7 +61,7 @@ void Judge::acknowledge() {
       violation_ = fmt::format("generation {} has opened twice", seed->generation);
     const std::vector<std::uint64_t>& writes = world_.machines[server].member->applied.writes;
     claims_[server] = {seed, writes.size()};
-    if (writes.size() > shown_.version) shown_ = {writes.size(), writes.back()};
+    if (writes.size() > committed_.version) committed_ = {writes.size(), writes.back()};
     const auto holds = [&](const Claim& claim) { return claim.seed == seed && claim.held >= writes.size(); };
     if (writes.size() <= last_.version ||
         std::cmp_less(std::ranges::count_if(claims_, holds), cluster::majority_of(world_.size())))
@@ -61,6 +70,12 @@ void Judge::acknowledge() {
     if (seed != latest_seed_ && !latest_seed_->contents.holds(last_))
       violation_ = fmt::format("generation {} acknowledges beside a later one", seed->generation);
   }
+}
+
+void Judge::see_air(const std::shared_ptr<const Seed>& seed, const Receipt& write) {
+  if (write.version > aired_.version) aired_ = write;
+  if (seed != latest_seed_ && !latest_seed_->contents.holds(write) && !may_hide_a_generation_)
+    violation_ = fmt::format("generation {} airs beside a later one", seed->generation);
 }
 
 void Judge::see_seed(const std::shared_ptr<const Seed>& seed, const cluster::MemberStatuses& statuses) {
@@ -73,26 +88,30 @@ void Judge::see_seed(const std::shared_ptr<const Seed>& seed, const cluster::Mem
     if (!lost_unknowably_) fault = fmt::format("lacks the acknowledged version {}", last_.version);
   } else if (is_past_one_copy) {
     // The disks may hide a whole generation that acknowledged nothing.
-    may_have_forked_ = true;
-    shown_ = last_;
+    may_have_forked_ = may_hide_a_generation_ = true;
+    aired_ = committed_ = last_;
     opened_.erase(opened_.lower_bound(seed->generation), opened_.end());
   } else if (opened_.lower_bound(seed->generation) != opened_.end()) {
     fault = "is no later than one that has opened";
-  } else if (!seed->contents.holds(shown_)) {
-    if (!is_hidden_by_proved_copy(world_, statuses, shown_))
-      fault = fmt::format("lacks version {}, which an open log had committed", shown_.version);
-    rewound_ = may_have_forked_ = true;
-    shown_ = last_;
+  } else if (!seed->contents.holds(aired_)) {
+    fault = fmt::format("lacks version {}, which has aired", aired_.version);
+  } else if (!seed->contents.holds(committed_)) {
+    // It has neither aired nor been acknowledged, but the server that holds it cannot join again.
+    if (!is_hidden_by_proved_copy(world_, statuses, committed_))
+      fault = fmt::format("lacks version {}, which an open log had committed", committed_.version);
+    may_have_forked_ = true;
+    committed_ = aired_.version > last_.version ? aired_ : last_;
   }
   if (!fault.empty()) violation_ = fmt::format("generation {} {}", seed->generation, fault);
 }
 
 /// No disk holds the write, and the one that would have is an old copy. It is a lone server's, or else it is
-/// beside an empty disk, and nothing shows that only those two voted.
+/// beside an empty disk, and neither a memory shows that it is old nor a log that only those two voted.
 bool Judge::is_like_a_power_cut(const cluster::MemberStatuses& statuses) const {
   const auto holds = [&](const Machine& machine) { return disk_holds(machine, last_); };
   if (std::ranges::any_of(world_.machines, holds)) return false;
   if (world_.size() != config::kFewestServers) return world_.size() == 1;
+  if (std::ranges::any_of(world_.machines, is_known_to_be_old)) return false;
   const cluster::MemberStatus& best = *statuses[*cluster::best_log(statuses)];
   const auto has_promised_later = [&](const auto& each) {
     return each && each->promise.generation > best.position->generation;

@@ -19,6 +19,7 @@ class Judge {
 
   /// A write is acknowledged once a majority of the servers have applied it from an open log.
   void acknowledge();
+  void see_air(const std::shared_ptr<const Seed>& seed, const Receipt& write);
   void see_seed(const std::shared_ptr<const Seed>& seed, const cluster::MemberStatuses& statuses);
   /// Gives the stop that every server names, if they all ask for an operator.
   [[nodiscard]] std::optional<Stop> stop() const;
@@ -33,8 +34,6 @@ class Judge {
   [[nodiscard]] const std::string& violation() const { return violation_; }
   /// Writes are gone, and the disks were as a power cut would have left them.
   [[nodiscard]] bool lost_unknowably() const { return lost_unknowably_; }
-  /// A version that may have aired, and was not acknowledged, is gone in the way that the known issues give.
-  [[nodiscard]] bool rewound() const { return rewound_; }
 
  private:
   struct Claim {
@@ -48,13 +47,14 @@ class Judge {
   const World& world_;
   std::vector<Claim> claims_;
   Receipt last_;
-  Receipt shown_;  ///< The last that any server has applied from an open log, and so may have aired.
+  Receipt committed_;  ///< The last that any server has applied from an open log.
+  Receipt aired_;
   std::shared_ptr<const Seed> latest_seed_;
   std::map<cluster::Generation, std::shared_ptr<const Seed>> opened_;
   std::string violation_;
   bool lost_unknowably_ = false;
-  bool rewound_ = false;
-  bool may_have_forked_ = false;  ///< A seed has gone on beside a copy and an empty disk.
+  bool may_hide_a_generation_ = false;  ///< A seed has gone on beside a copy and an empty disk.
+  bool may_have_forked_ = false;  ///< That, or a copy has hidden a commit that only a silent server holds.
 };
 
 }  // namespace kestrel::lab::supervise

@@ -20,7 +20,8 @@ constexpr int kLongestStallMs = 400;
 
 Process::Process(World& world, Etcd& etcd, std::size_t self) : world_(world), etcd_(etcd), self_(self) {
   ++machine().starts;
-  machine().core.emplace(name_of(self), machine().disk.promise, true, machine().memory);
+  machine().core.emplace(name_of(self), machine().disk.promise, true,
+                         machine().keeps_memory ? machine().memory : cluster::Memory());
   stop_member();
   config::ServerList list;
   for (std::size_t server = 0; server < world.size(); ++server) list.servers.push_back({name_of(server)});
@@ -29,7 +30,8 @@ Process::Process(World& world, Etcd& etcd, std::size_t self) : world_(world), et
 
 Process::~Process() {
   machine().member.reset();
-  machine().memory = core().memory();
+  machine().memory =
+      std::exchange(machine().keeps_memory, true) ? core().memory() : doubted(machine().memory);
   machine().core.reset();
 }
 

@@ -55,7 +55,6 @@ class Story {
     mend_all();
     demand_progress();
     if (judge_.lost_unknowably()) ++outcome_.tally["losses that look like a power cut"];
-    if (judge_.rewound()) ++outcome_.tally["known rewinds"];
     if (!judge_.violation().empty()) outcome_.violation = judge_.violation();
     return std::move(outcome_);
   }
@@ -136,7 +135,25 @@ class Story {
       const cluster::Reach reach = machine.reach();
       if (reach.head > machine.core->memory().reach.head) machine.core->reached({reach.term, 0, reach.head});
     }
+    for (std::size_t server = 0; server < world_.size(); ++server) try_to_air(server);
     judge_.acknowledge();
+  }
+
+  /// As CommitTeller does. Any server whose log is open may be the broadcaster.
+  void try_to_air(std::size_t server) {
+    Machine& machine = world_.machines[server];
+    if (!world_.is_awake(server) || !machine.member || !machine.core->is_open()) return;
+    const Contents& applied = machine.member->applied;
+    if (applied.writes.empty() || !world_.random.chance(0.2)) return;
+    const cluster::Memory& own = machine.core->memory();
+    const cluster::Commit commit{own.origin, own.generation, machine.reach().term, applied.writes.size()};
+    cluster::ServerSet remembering;
+    for (std::size_t other = 0; other < world_.size(); ++other) {
+      const bool arrives = world_.hears(server, other) && (other == server || world_.random.chance(0.7));
+      remembering[other] = arrives && world_.machines[other].core->remember(commit);
+    }
+    if (!cluster::may_air(remembering, world_.size(), {applied.voters(), applied.voters()})) return;
+    judge_.see_air(machine.disk.newest->seed, {applied.writes.size(), applied.writes.back()});
   }
 
   void note(std::size_t server, const std::string& fault) {
@@ -182,6 +199,10 @@ class Story {
         end(server, until);
         note(server, "crash");
         if (world_.random.chance(0.3)) spoil(server);
+        if (world_.random.chance(0.1)) {
+          machine.keeps_memory = false;
+          note(server, "its next run cannot keep a memory");
+        }
         return;
       default:
         end(server, until);

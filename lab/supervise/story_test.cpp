@@ -25,8 +25,9 @@ Tally play_seeds(std::size_t servers, std::uint64_t seeds, decltype(&play_story)
 }
 
 void expect_depth(Tally tally) {
-  for (const char* event : {"crash", "reboot", "pause", "cut off", "old disk", "empty disk", "healed",
-                            "confirmed off", "seeds without a silent server", "stops that need a recovery"})
+  for (const char* event :
+       {"crash", "reboot", "pause", "cut off", "old disk", "empty disk", "healed", "confirmed off",
+        "its next run cannot keep a memory", "seeds without a silent server", "stops that need a recovery"})
     EXPECT_GT(tally[event], 0) << event;
 }
 

@@ -26,6 +26,7 @@ struct Machine {
   Harm harm = Harm::kNone;                      ///< To the disk, since it last voted in an open log.
   std::optional<cluster::SupervisorCore> core;  ///< While its server runs.
   cluster::Memory memory;                       ///< As its last process left it.
+  bool keeps_memory = true;                     ///< Its next or present process does.
   std::uint64_t starts = 0;
   std::optional<Member> member;
   Instant dark_until;  ///< It is rebooting, and does not even refuse connections.

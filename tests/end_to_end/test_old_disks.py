@@ -1,5 +1,6 @@
 """Disks of several servers that are put back from copies, and restores that are cut short."""
 
+import contextlib
 import os
 import re
 import shutil
@@ -57,6 +58,14 @@ def recover_where_told(feed, server):
 
 def log_of(server):
     return server.status().get("log", {}).get("member", "")
+
+
+def write_when_able(server, *change):
+    def accepts():
+        with contextlib.suppress(redis.RedisError):
+            return server.redis().hset(*change) >= 0
+
+    wait_until(accepts, "a write")
 
 
 def checkpoint_now(server, tmp_path):
@@ -142,10 +151,52 @@ def test_a_copy_beside_an_empty_disk_is_known_by_the_third_servers_log(make_feed
     start_and_await(feed, "s1 and s2 have lost their logs or hold old copies")
 
 
+def test_a_copy_beside_an_empty_disk_is_known_by_its_own_servers_memory(make_feed, tmp_path):
+    feed = make_feed(servers=3)
+    copied, emptied, behind = feed.servers
+    copied.signal(signal.SIGSTOP)
+    copy(copied.data, tmp_path / "copy")
+    behind.kill()
+    copied.signal(signal.SIGCONT)
+    write_when_able(copied, "K0001", "bid", "2.00")
+    copied.kill()
+    emptied.lose_power()
+    copy(tmp_path / "copy", copied.data)
+    shutil.rmtree(emptied.data)
+    start_and_await(feed, "s1 and s2 have lost their logs or hold old copies")
+    assert "this disk is an old copy" in copied.log.read_text()
+
+
+def test_a_machine_that_is_put_back_with_its_memory_proves_no_disk(make_feed, tmp_path):
+    feed = make_feed(servers=3)
+    first, behind, copied = feed.servers
+    behind.kill()
+    copied.kill()
+    copy(copied.data, tmp_path / "copy")
+    remembered = copied.memory.read_bytes()
+    copied.start()
+    write_when_able(first, "K0001", "bid", "2.00")
+    first.kill()
+    copied.kill()
+    copy(tmp_path / "copy", copied.data)
+    copied.memory.write_bytes(remembered)
+    for server in (behind, copied):
+        server.start()
+    for server in (behind, copied):
+        wait_until(lambda server=server: "waiting for s1 to answer" in log_of(server), "the wait")
+    assert feed.start().redis().hget("K0001", "bid") == "2.00"
+
+
+def put_back_logs(backup, data):
+    """As a snapshot of the volume would, it leaves the mark of the last run as it is."""
+    for member in (backup / "log").glob("etcd-*"):
+        copy(member, data / "log" / member.name)
+
+
 @pytest.mark.real_time
-@known_fault("a version airs before a majority of the servers remember it")
-def test_a_version_that_has_aired_outlasts_a_copy_from_just_before_it(make_feed, tmp_path):
-    """The copied server stalls while its member stores the version, so its memory has less than its disk."""
+@pytest.mark.parametrize("stalls", [True, False])
+def test_a_version_that_has_aired_outlasts_a_copy_from_just_before_it(make_feed, tmp_path, stalls):
+    """If the copied server stalls while its member stores the version, its memory has less than its disk."""
     feed = make_feed(servers=3)
     broadcaster = etcd_leader(feed)  # So that no election holds the write up.
     kestrel("handover", broadcaster.config, "--to", broadcaster.name)
@@ -158,22 +209,36 @@ def test_a_version_that_has_aired_outlasts_a_copy_from_just_before_it(make_feed,
         copy(copied.data, tmp_path / "copy")
         os.kill(member, signal.SIGCONT)
         behind.kill()
+        if not stalls:
+            copied.signal(signal.SIGCONT)
         with socket.create_connection((broadcaster.host, broadcaster.port)) as publisher:
             publisher.sendall(b"HSET K0001 bid 3.00\r\n")
-            wait_until(lambda: bids(daemon)[0] == ["3.00", "2.00"], "the write on the air")
-            _, first_lineage = bids(daemon)
+            request = {"keys": ["K0001"], "fields": ["bid"], "timeout_ms": 100}
+            shown = set()
+
+            def has_aired():
+                status, answer = daemon.call("/v1/read", request)
+                shown.update(
+                    record["values"]["bid"] for record in (answer["records"] if status == 200 else [])
+                )
+                return "3.00" in shown
+
+            wait_until(
+                lambda: has_aired() or (stalls and broadcaster.status().get("role") == "standby"),
+                "the write on the air, or a broadcaster that gives up",
+            )
             broadcaster.kill()
-            assert publisher.recv(100) == b"", "one server of three cannot save a write"
         copied.kill()
-        copy(tmp_path / "copy", copied.data)
+        put_back_logs(tmp_path / "copy", copied.data)
         for server in (copied, behind):
             server.start()
-        wait_until(lambda: copied.status().get("on_air"), "the majority to go on")
-        wait_until(lambda: bids(daemon)[1] != first_lineage, "the new lineage")
+        if not stalls:
+            wait_until(lambda: "to answer" in log_of(copied), "the wait for the broadcaster")
+            broadcaster.start()
+        write_when_able(copied, "K0900", "ask", "4.00")
         unsaved, saved = bids(daemon)[0]
         assert saved == "2.00"
-        if unsaved != "3.00":
-            pytest.fail(f"the terminal went back from 3.00 to {unsaved}")
+        assert unsaved == "3.00" or "3.00" not in shown
 
 
 def test_a_server_that_heard_more_than_the_disks_hold_stops_the_start(make_feed, tmp_path):

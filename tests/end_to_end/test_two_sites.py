@@ -111,7 +111,8 @@ def test_a_survivor_that_restarts_waits_for_the_operator(two_sites):
     time.sleep(2)
     assert "waiting for s1, s2 to answer" in kestrel("members", survivor.config, check=False).stdout
     said = survive(survivor, lost).stdout
-    assert "No acknowledged update is lost" in said and "only if its disk is no old copy" in said
+    assert "No acknowledged update is lost" not in said
+    assert "only the first run could tell" in said and "only if its disk is no old copy" in said
     assert_holds(survivor, before, alone)
     assert alone.key(1) in kestrel("read", "--config", feed.terminal_config, alone.key(1)).stdout
     survivor.kill()

@@ -32,7 +32,7 @@ class Server:
         self.data = bundle / "data"
         self.log = bundle.parent.parent / f"{self.name}.log"
         settings = tomllib.loads(self.config.read_text())
-        self._memory = Path(f"/dev/shm/kestrel-{os.geteuid()}/{settings['feed_id']}-{self.name}")
+        self.memory = Path(f"/dev/shm/kestrel-{os.geteuid()}/{settings['feed_id']}-{self.name}")
         own = next(server for server in settings["servers"] if server["name"] == self.name)
         self.host, self.port, self.status_port = own["host"], own["port"], own["port"] + 1
         self.process: subprocess.Popen[bytes] | None = None
@@ -58,7 +58,7 @@ class Server:
     def lose_power(self) -> None:
         """Kills it, and takes away what it keeps in its machine's memory."""
         self.kill()
-        self._memory.unlink(missing_ok=True)
+        self.memory.unlink(missing_ok=True)
 
     def stop(self) -> int:
         """Stops it in good order, and gives its exit status."""

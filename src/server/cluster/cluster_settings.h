@@ -31,7 +31,8 @@ struct ClusterSettings {
   std::filesystem::path staging_file;    ///< For the checkpoint that a restore sends.
   std::filesystem::path list_file;       ///< For later lists of servers. Without it, the list never changes.
   std::filesystem::path certificates_file;
-  std::filesystem::path memory_file;  ///< Without it, every start is like one after a reboot.
+  std::filesystem::path memory_file;   ///< Without it, every start is like one after a reboot.
+  std::filesystem::path machine_mark;  ///< Which each run touches, whoever its user is.
   /// Is told each later list that has this server.
   std::function<void(const config::ServerList&)> list_changed = [](const config::ServerList& /*list*/) {};
   PeerCertificates certificates;

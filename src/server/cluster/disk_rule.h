@@ -40,6 +40,8 @@ enum class Loss : std::uint8_t {
   kNone,     ///< The others could commit nothing without them.
   kIfAlone,  ///< Only what the other site acknowledged while its log said that this one was off.
   kAny,      ///< A log of this site is missing, or there are traces of a later one.
+  /// The log began with an earlier `survive`, or is only a permit. It cannot show what was given up for it.
+  kEarlier,
 };
 /// Those that answer have read their disks, and are all of `site`. It takes their disks for current ones.
 Loss loss_without_the_silent(const MemberStatuses& statuses, ServerSet site);

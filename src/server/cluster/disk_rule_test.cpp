@@ -320,6 +320,12 @@ TEST(DiskRule, ASurvivorIsSureOfEveryUpdateOnlyIfTheOtherSiteWasNoQuorum) {
   EXPECT_EQ(loss(among(0b101, 0b100)), Loss::kIfAlone);
   EXPECT_EQ(loss(among({})), Loss::kIfAlone);
   EXPECT_EQ(loss(emptied()), Loss::kAny);
+  MemberStatus alone = among(0b100);
+  alone.traces.seeded_for = 1;
+  EXPECT_EQ(loss(alone), Loss::kEarlier);
+  MemberStatus permitted = among({});
+  permitted.restored = true;
+  EXPECT_EQ(loss(permitted), Loss::kEarlier);
   MemberStatus outrun = among(0b101);
   outrun.promise.generation = 2;
   EXPECT_EQ(loss(outrun), Loss::kAny);
@@ -361,6 +367,26 @@ TEST(DiskRule, AMajorityOfVotersWithProvedDisksGoOn) {
   EXPECT_EQ(at_once({of_five(1), of_five(2), of_five(3), kSilent, kSilent}).action, kSeed);
   EXPECT_EQ(at_once({of_five(1), of_five(2), of_five(3), emptied(), emptied()}).action, kSeed);
   EXPECT_EQ(at_once({of_five(1), of_five(2), among(0b11111), kSilent, kSilent}).action, kWait);
+}
+
+TEST(DiskRule, NoProvedMajorityGoesOnWithoutACommitThatOneOfThemRemembers) {
+  const auto beside_one_told_of = [](std::uint64_t later_terms, Version later_versions) {
+    MemberStatus told = proved(2);
+    const LogPosition& at = *told.position;
+    told.memory->told = {at.lineage, at.generation, at.term + later_terms, at.head + later_versions};
+    return at_once({proved(1), told, kSilent}).action;
+  };
+  EXPECT_EQ(beside_one_told_of(0, 0), kSeed);
+  EXPECT_EQ(beside_one_told_of(0, 1), kWait);
+  EXPECT_EQ(beside_one_told_of(1, 0), kWait) << "the best log's last version is a deposed leader's";
+}
+
+TEST(DiskRule, ADiskThatItsMemoryDisprovesCountsAsLost) {
+  MemberStatus old = among(0b111);
+  old.disproved = true;
+  EXPECT_EQ(at_once({among(0b111), old, among(0b111)}).action, kSeed);
+  EXPECT_THAT(at_once({among(0b111), old, emptied()}).reason,
+              HasSubstr("b and c have lost their logs or hold old copies"));
 }
 
 // The other two could then go on by themselves too, even if the disk of one has forgotten this seed.

@@ -53,6 +53,13 @@ std::optional<MemberStatus> ListKeeper::ask(const std::string& name, Duration ti
   return server ? links_.ask(*server, timeout, false, warning) : std::nullopt;
 }
 
+bool ListKeeper::tell(Telling& call, grpc::CompletionQueue& answers) {
+  const std::shared_lock lock(changing_);
+  const std::optional<std::size_t> server = settings_.list().place_of(call.server);
+  if (server) links_.tell(*server, call, answers);
+  return server.has_value();
+}
+
 bool ListKeeper::pass_promise(const supervision::Request& request) {
   const std::shared_lock lock(changing_);
   const std::optional<std::size_t> server = settings_.list().place_of(request.absent());

@@ -17,10 +17,12 @@ class ListKeeper {
   /// Tries again, if the disk has not taken the list.
   void store();
 
-  /// These three are safe to call from any thread.
+  /// These are safe to call from any thread.
   [[nodiscard]] bool is_displaced() const { return displaced_; }
   std::optional<MemberStatus> ask(const std::string& name, Duration timeout, const Warning& warning = {});
   bool pass_promise(const supervision::Request& request);
+  /// False if the list no longer has that server.
+  bool tell(Telling& call, grpc::CompletionQueue& answers);
 
  private:
   ClusterSettings& settings_;

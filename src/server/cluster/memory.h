@@ -28,6 +28,16 @@ struct Warning {
   std::uint64_t member = 0;
 };
 
+/// A version that has committed. It may air once enough voters remember it.
+struct Commit {
+  Lineage origin = 0;
+  Generation generation = 0;
+  std::uint64_t term = 0;
+  Version version = 0;
+
+  auto operator<=>(const Commit&) const = default;
+};
+
 /// Each part is stored before any other server, or any publisher, can rely on it.
 struct Memory {
   std::uint64_t list = 0;       ///< A hash of the list of servers that numbers `trusted`.
@@ -39,8 +49,18 @@ struct Memory {
   std::uint64_t warned_at = 0;  ///< That warning's index.
   /// The last generation that it has promised to each server, or in which it has asked for that one's vote.
   std::array<Generation, config::kMostServers> trusted{};
+  Commit told;  ///< The last that a broadcaster has named in that generation. Its own disk may lack it.
+  /// Not zero if the server may have acted since, or this may be another disk. The memory then proves
+  /// nothing, but still shows a disk that holds less to be old.
+  std::uint64_t doubted = 0;
 
   bool operator==(const Memory&) const = default;
 };
+
+/// What still holds of a memory that may be out of date.
+inline Memory doubted(const Memory& memory) {
+  if (memory.generation == 0) return {};
+  return {.origin = memory.origin, .generation = memory.generation, .reach = memory.reach, .doubted = 1};
+}
 
 }  // namespace kestrel::cluster

@@ -75,7 +75,7 @@ class OwnStatus {
 
   /// A learner could not use the copy that this member sent.
   std::atomic<bool> copy_doubted = false;
-  /// The member is to stop, and no other to start before the server does. Met once the disk has been read.
+  /// The member is to stop, and no other to start unless this is taken back. Met once the disk has been read.
   Demand stand_down;
   /// The server is to hand over its work.
   Demand leave;

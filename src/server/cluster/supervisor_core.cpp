@@ -47,6 +47,11 @@ bool still_sponsors(const std::optional<MemberStatus>& sponsor, const MemberStat
   return sponsor && sponsor->writes && sponsor->generation() == chosen.generation();
 }
 
+bool may_air(ServerSet remembering, std::size_t servers, const Voters& voters) {
+  return remembering.count() >= majority_of(servers) ||
+         (remembering & voters.latest).count() >= majority_of(voters.latest.count() + voters.unlisted);
+}
+
 SupervisorCore::SupervisorCore(std::string name, const Promise& promised, bool follows_lists,
                                const Memory& remembered)
     : name_(std::move(name)),
@@ -56,7 +61,9 @@ SupervisorCore::SupervisorCore(std::string name, const Promise& promised, bool f
 
 MemberStatus SupervisorCore::status() const {
   MemberStatus status = status_;
-  if (memory_.generation != 0 && (runs_member(status) || is_disk_proved())) status.memory = memory_;
+  const bool counts = memory_.generation != 0 && memory_.doubted == 0;
+  if (counts && (runs_member(status) || is_disk_proved())) status.memory = memory_;
+  status.disproved = is_disk_disproved();
   return status;
 }
 
@@ -67,6 +74,14 @@ bool SupervisorCore::is_disk_proved() const {
   const bool has_reached = at.term >= least.term && at.index >= least.index && at.head >= least.head;
   return at.lineage == memory_.origin &&
          (at.generation > memory_.generation || (at.generation == memory_.generation && has_reached));
+}
+
+/// A sound disk may lack the term and the index that a leader has named, but no version that it has applied.
+bool SupervisorCore::is_disk_disproved() const {
+  if (status_.phase != Phase::kSurveyed || !status_.position) return false;
+  const LogPosition& at = *status_.position;
+  return at.lineage == memory_.origin &&
+         std::pair(at.generation, at.head) < std::pair(memory_.generation, memory_.reach.head);
 }
 
 Decision SupervisorCore::decide(MemberStatuses& statuses, Instant now) {
@@ -246,6 +261,13 @@ void SupervisorCore::warn(const Warning& warning) {
   memory_.warned_at = warning.reach.index;
 }
 
+bool SupervisorCore::remember(const Commit& commit) {
+  if (status_.phase != Phase::kVoting) return false;
+  if (commit.origin != memory_.origin || commit.generation != memory_.generation) return false;
+  memory_.told = std::max(memory_.told, commit);
+  return true;
+}
+
 void SupervisorCore::wrote(bool follows, const Voters& voters) {
   KESTREL_ASSERT(status_.phase == Phase::kVoting);
   status_.voters = voters;
@@ -278,7 +300,7 @@ void SupervisorCore::set_list(config::ServerList list, bool stored, std::uint64_
   const std::uint64_t hash =
       std::hash<std::string>()(fmt::format("{} {}", list.revision, fmt::join(list.names(), " ")));
   // The places of the servers change. A disk that starts with another list may have lost the later one.
-  if (memory_.list != hash && status_.list.servers.empty()) memory_ = {};
+  if (memory_.list != hash && status_.list.servers.empty()) memory_ = doubted(memory_);
   if (memory_.list != hash) memory_.trusted.fill(std::ranges::max(memory_.trusted));
   memory_.list = hash;
   status_.list = std::move(list);

@@ -38,6 +38,10 @@ Duration patience_with(const std::optional<MemberStatus>& sponsor, bool promotin
 /// Whether the sponsor still writes in the generation in which it was `chosen`.
 bool still_sponsors(const std::optional<MemberStatus>& sponsor, const MemberStatus& chosen);
 
+/// Whether a version that those servers remember may air. One of them is then among any majority that could
+/// seed on the proof of its memories. `voters` may be empty, and must otherwise be no older than the version.
+bool may_air(ServerSet remembering, std::size_t servers, const Voters& voters);
+
 /// Carry out each decision before asking for the next, and report its steps in the order of the calls below.
 /// If a step fails, end the member and call stopped().
 class SupervisorCore {
@@ -88,6 +92,8 @@ class SupervisorCore {
   /// Call before asking for that server's promotion.
   void sponsor(std::string_view joiner) { trust(joiner, memory_.generation); }
   void warn(const Warning& warning);
+  /// Refuses unless it votes in that log. A server that has stopped may have reported its memory already.
+  bool remember(const Commit& commit);
 
   /// The outcome of a trial write. `voters` may be empty if it `follows`.
   void wrote(bool follows, const Voters& voters);
@@ -128,6 +134,7 @@ class SupervisorCore {
   void begin_start();
   void trust(std::string_view server, Generation generation);
   [[nodiscard]] bool is_disk_proved() const;
+  [[nodiscard]] bool is_disk_disproved() const;
   void fill_in_excused(MemberStatuses& statuses, Instant now);
   std::string silence_other_lists(MemberStatuses& statuses) const;
   void check(const Decision& decision, const MemberStatuses& statuses) const;

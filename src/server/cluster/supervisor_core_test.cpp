@@ -62,6 +62,44 @@ TEST_F(SupervisorCoreTest, ADiskIsProvedOnlyIfItHoldsAllThatIsRemembered) {
   EXPECT_FALSE(is_proved_by({0, 4, 3, 50, 20})) << "it remembers another list";
 }
 
+TEST_F(SupervisorCoreTest, ADoubtedMemoryProvesNoDiskButStillShowsOneToBeOld) {
+  vote_in(4);
+  core_.reached({3, 50, 20});
+  core_ = SupervisorCore("a", {}, true, doubted(core_.memory()));
+  crash();
+  EXPECT_FALSE(is_proved_by({0, 4, 3, 50, 20}));
+  const auto is_disproved_by = [&](const LogPosition& log) {
+    return !is_proved_by(log) && core_.status().disproved;
+  };
+  EXPECT_TRUE(is_disproved_by({0, 4, 3, 50, 19}));
+  EXPECT_TRUE(is_disproved_by({0, 3, 9, 99, 99}));
+  EXPECT_FALSE(is_disproved_by({0, 4, 2, 49, 20})) << "a leader may have named that term and index";
+  EXPECT_FALSE(is_disproved_by({7, 0})) << "it is a restore's permit";
+  vote_in(5);
+  EXPECT_TRUE(is_proved_by({0, 5}));
+}
+
+TEST_F(SupervisorCoreTest, RemembersACommitOnlyWhileItVotesInThatLog) {
+  vote_in(4);
+  EXPECT_TRUE(core_.remember({0, 4, 2, 30}));
+  EXPECT_TRUE(core_.remember({0, 4, 2, 29}));
+  EXPECT_FALSE(core_.remember({0, 5, 2, 31}));
+  EXPECT_FALSE(core_.remember({7, 4, 2, 31}));
+  stop();
+  EXPECT_FALSE(core_.remember({0, 4, 2, 31}));
+  EXPECT_EQ(core_.memory().told, (Commit{0, 4, 2, 30}));
+}
+
+TEST(MayAir, TakesAMajorityOfTheServersOrOfTheVoters) {
+  EXPECT_FALSE(may_air(0b001, 3, {}));
+  EXPECT_TRUE(may_air(0b101, 3, {}));
+  EXPECT_FALSE(may_air(0b00011, 5, {}));
+  EXPECT_FALSE(may_air(0b00011, 5, {0b01111}));
+  EXPECT_FALSE(may_air(0b00011, 5, {.latest = 0b00111, .unlisted = 1}));
+  EXPECT_FALSE(may_air(0b01001, 5, {0b00111}));
+  EXPECT_TRUE(may_air(0b00011, 5, {0b00111}));
+}
+
 TEST_F(SupervisorCoreTest, AWarningStandsUntilALaterOneOfItsGeneration) {
   vote_in(4);
   core_.warn({4, {2, 30}, 71});

@@ -99,6 +99,13 @@ class Service final : public supervision::Supervision::Service {
     return answer(*request, [&] { return status_.leave.make(); });
   }
 
+  Status Remember(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
+    return answer(*request, [&] {
+      return status_.core()->remember(
+          {request->lineage(), request->generation(), request->term(), request->version()});
+    });
+  }
+
   Status RecallLineage(ServerContext* /*context*/, const Request* request,
                        supervision::MemberStatus::Position* reply) override {
     return answer(*request, [&] {
@@ -130,8 +137,11 @@ class Service final : public supervision::Supervision::Service {
 
   Status OrderRestore(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
     return answer(*request, [&] {
+      const std::scoped_lock lock(ordering_);
       const MemberStatus status = status_.get();
-      if (!request->stops().empty() && std::ranges::count(request->stops(), status.stop) == 0) return false;
+      const bool stands = status_.stand_down.made && !runs_member(status) &&
+                          std::ranges::count(request->stops(), status.stop) > 0;
+      if (!request->stops().empty() && !stands) return false;
       if (request->spares_running_log() && runs_member(status)) return false;
       return request->lineage() > status.lineage &&
              staging_.order({{request->lineage(), request->version()},
@@ -144,7 +154,18 @@ class Service final : public supervision::Supervision::Service {
   }
 
   Status StandDown(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
-    return answer(*request, [&] { return status_.stand_down.make(); });
+    return answer(*request,
+                  [&] { return status_.get().lineage <= request->lineage() && status_.stand_down.make(); });
+  }
+
+  /// An order that rests on the stop must be refused from here on, since the log may take writes again.
+  Status Resume(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
+    return answer(*request, [&] {
+      const std::scoped_lock lock(ordering_);
+      if (staging_.ordered()) return false;
+      status_.stand_down.made = false;
+      return true;
+    });
   }
 
   Status ListMembers(ServerContext* /*context*/, const Request* request,
@@ -299,6 +320,7 @@ class Service final : public supervision::Supervision::Service {
   RestoreStaging& staging_;
   ListKeeper& others_;
   MemberRemoval& removal_;
+  std::mutex ordering_;
   std::mutex fates_mutex_;
   std::map<etcd_log::MemberId, Fate> fates_;
 };

@@ -42,12 +42,15 @@ void read_past(const supervision::MemberStatus& message, MemberStatus& status) {
   status.served_name = message.served_name();
   for (const auto& each : message.history())
     status.history.push_back({each.lineage(), each.version(), each.name()});
+  status.disproved = message.disproved();
   if (!message.has_memory()) return;
   const auto& sent = message.memory();
   Memory& memory = status.memory.emplace(
       Memory{.generation = sent.generation(), .member = sent.member(), .leaving = sent.leaving()});
   std::copy_n(sent.trusted().begin(), std::min<std::size_t>(sent.trusted_size(), memory.trusted.size()),
               memory.trusted.begin());
+  const LogPosition told = read_position(sent.told());
+  memory.told = {told.lineage, told.generation, told.term, told.head};
 }
 
 void write_past(const MemberStatus& status, supervision::MemberStatus& message) {
@@ -58,12 +61,17 @@ void write_past(const MemberStatus& status, supervision::MemberStatus& message) 
   message.set_served_name(status.served_name);
   for (const Ancestor& each : status.history)
     write_landmark({{0, each.lineage}, each.last, each.name}, *message.add_history());
+  message.set_disproved(status.disproved);
   if (!status.memory) return;
   auto& sent = *message.mutable_memory();
   sent.set_generation(status.memory->generation);
   sent.set_member(status.memory->member);
   sent.set_leaving(status.memory->leaving);
   sent.mutable_trusted()->Assign(status.memory->trusted.begin(), status.memory->trusted.end());
+  const Commit& told = status.memory->told;
+  write_position(
+      {.lineage = told.origin, .generation = told.generation, .term = told.term, .head = told.version},
+      *sent.mutable_told());
 }
 
 std::optional<MemberStatus> read_status(const supervision::MemberStatus& message) {
@@ -265,6 +273,18 @@ std::optional<MemberStatus> SupervisorLinks::ask(std::size_t server, Duration ti
   return std::nullopt;
 }
 
+void SupervisorLinks::tell(std::size_t server, Telling& call, grpc::CompletionQueue& answers) {
+  supervision::Request request = links_[server].envelope;
+  request.set_lineage(call.commit.origin);
+  request.set_generation(call.commit.generation);
+  request.set_term(call.commit.term);
+  request.set_version(call.commit.version);
+  call.channel = links_[server].channel;
+  call.context.set_deadline(etcd_log::rpc_deadline(kAskTimeout));
+  call.reader = links_[server].stub->AsyncRemember(&call.context, request, &answers);
+  call.reader->Finish(&call.reply, &call.outcome, &call);
+}
+
 bool SupervisorLinks::obtain_promise(std::size_t server, const MemberStatus& reported,
                                      const Promise& promise) {
   supervision::Request request = links_[server].envelope;
@@ -357,8 +377,14 @@ bool SupervisorLinks::stage_restore(std::size_t server, Checkpointed state,
   throw std::runtime_error(status.error_message());
 }
 
-bool SupervisorLinks::stand_down(std::size_t server) {
-  return etcd_log::call(*links_[server].stub, &Stub::StandDown, links_[server].envelope, kChangeTimeout)
+bool SupervisorLinks::stand_down(std::size_t server, Lineage origin) {
+  supervision::Request request = links_[server].envelope;
+  request.set_lineage(origin);
+  return etcd_log::call(*links_[server].stub, &Stub::StandDown, request, kChangeTimeout).has_value();
+}
+
+bool SupervisorLinks::resume(std::size_t server) {
+  return etcd_log::call(*links_[server].stub, &Stub::Resume, links_[server].envelope, kChangeTimeout)
       .has_value();
 }
 

@@ -1,6 +1,9 @@
-#include "server/cluster/memory_file.h"
+#include <cstring>
+
+#include "base/os/file.h"
 #include "server/cluster/roster.h"
 #include "server/cluster/stored_log.h"
+#include "server/cluster/supervisor_link.h"
 #include "server/cluster/test_cluster.h"
 
 namespace kestrel::cluster {
@@ -61,14 +64,17 @@ TEST(Supervisor, RemembersEachVersionBeforeItIsDeliveredAndEachRemovalBeforeItIs
   TestCluster cluster(3);
   ASSERT_NO_FATAL_FAILURE(cluster.create());
   const auto memory_of = [&](std::size_t server) {
-    const std::filesystem::path file = cluster.settings(server).memory_file;
-    copy_file(file, file.string() + ".copy", std::filesystem::copy_options::overwrite_existing);
-    return MemoryFile(file.string() + ".copy").get();
+    // It ends the file, and a MemoryFile would doubt that of a running server.
+    const Bytes bytes = os::read_file(cluster.settings(server).memory_file);
+    Memory memory;
+    std::memcpy(&memory, bytes.data() + bytes.size() - sizeof memory, sizeof memory);
+    return memory;
   };
   Recorder follower(cluster.log(kB), 0);
   for (Version version = 1; version <= 5; ++version) {
     cluster.append(kA, version, version);
     EXPECT_EQ(memory_of(kA).reach.head, version);
+    EXPECT_EQ(std::max(memory_of(kB).told, memory_of(kC).told).version, version);
     ASSERT_TRUE(follower.reaches(version));
     EXPECT_EQ(memory_of(kB).reach.head, version);
   }
@@ -79,44 +85,19 @@ TEST(Supervisor, RemembersEachVersionBeforeItIsDeliveredAndEachRemovalBeforeItIs
   for (const std::size_t server : {kA, kB}) EXPECT_EQ(memory_of(server).leaving, memory_of(kC).member);
 }
 
-TEST(MemoryFile, KeepsNothingInAFolderThatOthersMayWrite) {
-  const os::ScratchFolder folder("/dev/shm");
-  const auto outlasts = [&] {
-    MemoryFile(folder.path() / "a").set({.generation = 4});
-    return MemoryFile(folder.path() / "a").get().generation == 4;
-  };
-  EXPECT_TRUE(outlasts());
-  permissions(folder.path(), std::filesystem::perms::all);
-  EXPECT_FALSE(outlasts());
-}
-
-TEST(MemoryFile, StaysCurrentThoughACopyOfItsServerStartsAndEnds) {
-  const os::ScratchFolder folder("/dev/shm");
-  const std::filesystem::path file = folder.path() / "a";
-  {
-    MemoryFile live(file);
-    live.set({.list = 1, .generation = 4});
-    MemoryFile(file).set({.list = 1});
-    live.set({.list = 1, .generation = 5});
-    MemoryFile(file).set({.list = 2});
-  }
-  EXPECT_EQ(MemoryFile(file).get().generation, 5);
-}
-
-TEST(MemoryFile, IsNotBelievedOnceASecondProcessHasGoneOnWithoutIt) {
-  const os::ScratchFolder folder("/dev/shm");
-  const std::filesystem::path file = folder.path() / "a";
-  for (const Memory& later : {Memory{.generation = 5}, Memory{.trusted = {5}}}) {
-    auto first = std::make_unique<MemoryFile>(file);
-    first->set({.generation = 4});
-    auto second = std::make_unique<MemoryFile>(file);
-    EXPECT_EQ(second->get(), Memory());
-    first.reset();
-    EXPECT_EQ(MemoryFile(file).get(), Memory());
-    second->set(later);
-    second.reset();
-    EXPECT_EQ(MemoryFile(file).get(), Memory());
-  }
+// A command may be paused for any time between its last look at the servers and their stop.
+TEST(Supervisor, StandsDownOnlyForACommandThatKnowsItsHistoryAndCanResume) {
+  TestCluster cluster(1);
+  ASSERT_NO_FATAL_FAILURE(cluster.create());
+  SupervisorLinks links(cluster.settings(kA));
+  ASSERT_TRUE(eventually([&] { return links.ask(kA).has_value(); }));
+  for (const Instant end = os::local_now() + 2 * kShortWait; os::local_now() < end;)
+    ASSERT_FALSE(links.stand_down(kA, TestCluster::kLineage - 1));
+  cluster.append(kA, 1, 3);
+  ASSERT_TRUE(eventually([&] { return links.stand_down(kA, TestCluster::kLineage); }));
+  EXPECT_FALSE(cluster.log(kA).write_marker(kShortWait));
+  ASSERT_TRUE(eventually([&] { return links.resume(kA); }));
+  cluster.expect_entries(kA, 1, 3);
 }
 
 TEST(Supervisor, EmptyFoldersStartNoLog) {

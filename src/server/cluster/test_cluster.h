@@ -119,6 +119,7 @@ class TestCluster {
     settings.folder = folder(server);
     settings.discard_folder = folder(server) / "discarded";
     settings.memory_file = memory_.path() / std::to_string(server);
+    settings.machine_mark = settings.memory_file.string() + "-mark";
     return settings;
   }
 

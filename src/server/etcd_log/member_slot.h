@@ -15,9 +15,15 @@ class MemberSlot {
   /// Is told raft's term and a version that the member has applied, before the server learns of that version.
   using NoteApplied = std::function<void(std::uint64_t term, Version version)>;
 
-  explicit MemberSlot(NoteApplied note) : note_applied(std::move(note)) {}
+  /// Waits until no crash and no one old disk can take back a version that the member has committed. False if
+  /// the deadline comes first.
+  using Secure =
+      std::function<bool(EtcdClient& member, std::uint64_t term, Version version, Instant deadline)>;
+
+  MemberSlot(NoteApplied note, Secure wait) : note_applied(std::move(note)), secure(std::move(wait)) {}
 
   const NoteApplied note_applied;
+  const Secure secure;
 
   void set(std::shared_ptr<EtcdClient> member) {
     const std::scoped_lock lock(mutex_);

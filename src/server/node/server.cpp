@@ -5,8 +5,10 @@
 #include "base/os/clock.h"
 #include "base/os/file.h"
 #include "base/record/text.h"
+#include "server/cluster/machine_trial.h"
 #include "server/cluster/memory_file.h"
 #include "server/cluster/supervisor.h"
+#include "server/etcd_log/etcd_log.h"
 #include "server/node/background_tasks.h"
 #include "server/node/engine.h"
 #include "server/node/latent_faults.h"
@@ -54,6 +56,7 @@ cluster::ClusterSettings supervisor_settings(const settings::ServerConfig& confi
   settings.list_changed = [&config](const config::ServerList& list) { config.directory->set(list); };
   settings.certificates_file = config.certificates_file();
   settings.memory_file = cluster::memory_file_of(config.feed, config.self().name);
+  settings.machine_mark = cluster::machine_mark_of(config.feed, config.self().name);
   settings.discard_folder = uplink::discard_folder(config);
   settings.heard_file = uplink::highest_air_file(config);
   settings.staging_file = checkpoint::staged_path(config.checkpoint_folder());
@@ -188,6 +191,17 @@ Server::Server(settings::ServerConfig config, Recall recall)
     : parts_(std::make_unique<Parts>(std::move(config), std::move(recall))) {}
 
 Server::~Server() = default;
+
+void Server::try_machine(settings::ServerConfig settings) {
+  const settings::ServerConfig config = with_directory(std::move(settings));
+  const os::Descriptor folder_lock = claim_folder(config.data_folder);
+  cluster::require_fit_machine(supervisor_settings(config));
+  etcd_log::MemberSlot no_member(nullptr, nullptr);
+  etcd_log::EtcdLog no_log(no_member);
+  NodeContext node(config, no_log);
+  PublisherService service(node);
+  const resp::RespServer publishers(peers::resp_settings_of(config), service);
+}
 
 void Server::check() {
   parts_->engine.check();

@@ -19,6 +19,10 @@ class Server {
   Server(settings::ServerConfig config, Recall recall);
   ~Server();
 
+  /// Opens and closes all that such a server needs but its status port, and calls no other server. Throws as
+  /// its start would, or if its disk has no room.
+  static void try_machine(settings::ServerConfig settings);
+
   /// Throws whatever has made it unfit to go on, if anything has. Call it often.
   void check();
   /// Takes the publishers, the air's shares, the popularity file and the signing key afresh. Gives the names

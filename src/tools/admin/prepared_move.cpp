@@ -6,18 +6,34 @@
 
 #include "base/http/page_server.h"
 #include "base/os/clock.h"
+#include "server/cluster/list_listener.h"
+#include "server/peers/part_settings.h"
 #include "server/status/feed_health.h"
 #include "tools/admin/certifier.h"
+#include "tools/admin/data_folder.h"
 #include "tools/admin/server_changes.h"
 
 namespace kestrel::admin {
 namespace {
 
-/// Each try may be the second, after the first has committed unseen.
-config::ServerList try_to_move(const settings::ServerConfig& from, const settings::ServerConfig& to) {
-  if (config::ServerList list = ServerChange(to).list();
-      list.revision > from.servers_revision && !list.holds(from.self()))
-    return list;
+/// Empty if none of the servers that these settings name answers.
+config::ServerList list_known_to(const settings::ServerConfig& config) {
+  try {
+    return ServerChange(config).list();
+  } catch (const NobodyAnswers&) {
+    return {};
+  }
+}
+
+/// Each try may be the second, after the first has committed unseen. The others may all have moved since, and
+/// then only the old machine knows where they are, or else they call this one.
+config::ServerList try_to_move(const settings::ServerConfig& from, const settings::ServerConfig& to,
+                               const cluster::ListListener& calls) {
+  const auto is_made = [&](const config::ServerList& list) {
+    return list.revision > from.servers_revision && !list.holds(from.self());
+  };
+  if (config::ServerList list = calls.heard(); is_made(list)) return list;
+  if (config::ServerList list = list_known_to(to); is_made(list)) return list;
   ServerChange change(from);
   std::vector<settings::ServerAddress> servers = change.list().servers;
   std::ranges::replace(servers, from.self(), to.self());
@@ -75,16 +91,22 @@ class WaitingRoom {
 }  // namespace
 
 void make_prepared_move(const std::filesystem::path& file, settings::ServerConfig& config,
+                        const std::function<void(const settings::ServerConfig&)>& try_machine,
                         const std::function<bool()>& gives_up) {
   const std::filesystem::path folder = move_folder_of(absolute(file).parent_path());
   if (!exists(folder / "server.toml")) return;
   const settings::ServerConfig from = settings::load_server_config(folder / "server.toml");
+  // Its disk has a later list once it has run, though the folder may be read-only.
+  const bool has_run = config.servers_revision > from.servers_revision;
+  if (!has_run) {
+    claim_data_folder(config);
+    try_machine(config);
+  }
+  const cluster::ListListener calls(peers::cluster_settings_of(config));
   for (WaitingRoom room(config); !gives_up();
        os::sleep_until(os::local_now() + std::chrono::milliseconds(500))) {
     try {
-      // Its disk has a later list once it has run, though the folder may be read-only.
-      config::ServerList list =
-          config.servers_revision > from.servers_revision ? config.list() : try_to_move(from, config);
+      config::ServerList list = has_run ? config.list() : try_to_move(from, config, calls);
       config.displaced = !list.holds(config.self());
       if (config.displaced) return;
       config.servers_revision = list.revision;

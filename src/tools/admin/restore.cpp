@@ -5,7 +5,9 @@
 
 #include "base/os/clock.h"
 #include "base/os/scratch_folder.h"
+#include "base/os/udp_address.h"
 #include "server/cluster/disk_rule.h"
+#include "server/cluster/memory_file.h"
 #include "server/cluster/new_lineage.h"
 #include "server/peers/part_settings.h"
 #include "server/status/server_reports.h"
@@ -21,6 +23,7 @@ namespace kestrel::admin {
 namespace {
 
 constexpr Duration kRestartPatience = std::chrono::minutes(2);
+constexpr Duration kResumePatience = std::chrono::seconds(30);
 /// Time enough to give every server its order.
 constexpr std::chrono::seconds kHoldOfChanges{20};
 
@@ -52,6 +55,15 @@ void require_current_key(const settings::ServerConfig& server, std::uint32_t cur
       fmt::format("{} holds key {}, which key {} has retired, so terminals would refuse it. Put that key, or "
                   "a new one from `kestrel rotate-key`, in every server's bundle, and run this again",
                   server.signing_key_file.string(), held, current));
+}
+
+bool is_this_machine(const std::string& host) {
+  try {
+    const os::UdpAddress address = os::UdpAddress::parse(host + ":1");
+    return config::is_loopback(address.host_text()) || !os::interface_with(address).empty();
+  } catch (const InputError&) {
+    return false;
+  }
 }
 
 std::string describe_loss(const std::optional<cluster::LogPosition>& log) {
@@ -137,15 +149,44 @@ bool Restoration::can_commit() {
   return std::ranges::any_of(answering_, [&](std::size_t server) { return statuses_[server]->writes; });
 }
 
+bool Restoration::majority_is_off() const { return off_.count() >= cluster::majority_of(statuses_.size()); }
+
+/// A majority that starts first may go on without this server, and would never hear of the restore. Two of
+/// three need their memories for that, which begin() takes away if they are on this machine.
+void Restoration::require_final() const {
+  if (!majority_is_off()) return;
+  bool are_here = statuses_.size() == config::kFewestServers;
+  for (std::size_t server = 0; server < statuses_.size(); ++server)
+    are_here = are_here && (!off_[server] || is_this_machine(config_.servers[server].host));
+  if (are_here) return;
+  throw InputError(fmt::format(
+      "{} are a majority of the servers, and could go on with the history that this is to discard. So "
+      "nothing "
+      "has been changed. Start enough of them that fewer than {} are off, if only with empty disks, and run "
+      "this again",
+      names_of(off_), cluster::majority_of(statuses_.size())));
+}
+
 SettledState Restoration::stop_and_salvage(Past past, const OperatorsWord& word) {
+  is_for_one_site_ = true;
   // A running log may be unreadable for a moment, and the servers are asked for what it holds anyway.
   std::optional<checkpoint::Checkpoint> trial = disk_state(config_);
   std::ignore = settle(trial ? std::move(*trial) : replay(config_, std::nullopt).state, past, word);
-  require_no_later_history();
-  for (const std::size_t server : answering_) links_.value().stand_down(server);
+  Lineage known = 0;
+  for (const std::size_t server : answering_) {
+    known = std::max(known, statuses_[server]->lineage);
+    if (statuses_[server]->writes) halted_.push_back(server);
+  }
+  require_room();
+  require_no_later_history(known);
+  for (const std::size_t server : answering_) links_.value().stand_down(server, known);
+  has_stopped_ = true;
   for (const std::size_t server : answering_) {
     const auto has_read_its_disk = [&] {
-      if (!links_->stand_down(server)) return false;
+      if (!links_->stand_down(server, known)) {
+        require_no_later_history(known);
+        return false;
+      }
       statuses_[server] = links_->ask(server);
       return statuses_[server] && statuses_[server]->phase == cluster::Phase::kSurveyed;
     };
@@ -158,13 +199,39 @@ SettledState Restoration::stop_and_salvage(Past past, const OperatorsWord& word)
   return settle(salvage_stopped(), past, word);
 }
 
+/// A log that runs is not stopped for a server that could not take its successor.
+void Restoration::require_room() const {
+  for (const std::size_t server : answering_) {
+    const cluster::MemberStatus& status = *statuses_[server];
+    if (halted_.empty() ||
+        (status.room >= cluster::kRoomToStart && status.disk != cluster::Disk::kUnwritable))
+      continue;
+    throw InputError(
+        fmt::format("the disk of {} is full or takes no writes, so nothing has been changed. Repair "
+                    "it, and run this again",
+                    config_.servers[server].name));
+  }
+}
+
+std::string Restoration::resume() {
+  if (!has_stopped_) return "";
+  constexpr const char* kStopped = ". The feed is stopped until this command succeeds";
+  if (halted_.empty()) return kStopped;
+  for (const std::size_t server : halted_) {
+    if (!links_.value().resume(server)) return kStopped;
+  }
+  const auto writes = [&](std::size_t server) { return links_->read_head(server).has_value(); };
+  const bool goes_on = holds_within(kResumePatience, "the log to go on as it was",
+                                    [&] { return std::ranges::all_of(halted_, writes); });
+  return goes_on ? ". The feed was stopped meanwhile, and goes on as it was" : kStopped;
+}
+
 /// Another command may have begun one while this one read the disk, and that log must not be stopped.
-void Restoration::require_no_later_history() {
-  Lineage known = 0;
-  for (const std::size_t server : answering_) known = std::max(known, statuses_[server]->lineage);
+void Restoration::require_no_later_history(Lineage known) {
   for (const std::size_t server : answering_) {
     const std::optional<cluster::MemberStatus> now = links_.value().ask(server, cluster::kSilenceTimeout);
     if (!now || now->lineage <= known) continue;
+    has_stopped_ = false;
     throw InputError(
         config_.servers[server].name +
         " has begun a later history meanwhile, so nothing has been changed: see `kestrel status`");
@@ -258,6 +325,7 @@ std::vector<Memory> Restoration::recall() const {
 }
 
 SettledState Restoration::settle(checkpoint::Checkpoint state, Past past, OperatorsWord word) {
+  if (past != Past::kOfAnotherFeed && !is_for_one_site_) require_final();
   require_good_certificates(state.revoked);
   if (word.heard.key_serial == 0 && past != Past::kWhole) {
     throw InputError(
@@ -367,6 +435,11 @@ Lineage Restoration::begin(SettledState& settled) {
   stage(state);
   require_unmoved();
   hold_further_changes();
+  for (std::size_t server = 0; server < statuses_.size() && majority_is_off() && !is_for_one_site_;
+       ++server) {
+    if (off_[server])
+      cluster::void_memories(cluster::machine_mark_of(config_.feed, config_.servers[server].name));
+  }
   if (!settled.unmarked_root.empty()) record_seats(settled.unmarked_root);
   cluster::RestoreOrder order{
       {state.lineage, state.store.version()}, left_out_, {}, config_.list(), stops_, state.revoked};
@@ -395,10 +468,10 @@ void Restoration::stage(const checkpoint::Checkpoint& state) {
     try {
       if (links_.value().stage_restore(server, {state.lineage, state.store.version()}, file)) continue;
     } catch (const std::runtime_error& error) {
-      throw InputError(fmt::format(
-          "{} did not take the restored state, so nothing has been changed: {}. Repair it, or switch it off "
-          "and name it in --confirm-off",
-          config_.servers[server].name, error.what()));
+      throw InputError(
+          fmt::format("{} did not take the restored state, so nothing has been changed: {}. Repair it, {}",
+                      config_.servers[server].name, error.what(),
+                      is_reunion_ ? "and run this again" : "or switch it off and name it in --confirm-off"));
     }
     throw InputError(fmt::format("another restore is under way on {}, so this one has changed nothing",
                                  config_.servers[server].name));

@@ -26,6 +26,9 @@ class Restoration {
   /// their disks hold. Throws InputError if that takes another server's checkpoint. Whatever `settle` would
   /// refuse is refused before the stop.
   [[nodiscard]] SettledState stop_and_salvage(Past past, const OperatorsWord& word);
+  /// Call after an InputError. Starts again any log that was stopped while it ran, and gives words to add to
+  /// the error.
+  [[nodiscard]] std::string resume();
   /// The state was chosen while the servers were as `judged`. Throws InputError if any has answered since, or
   /// has moved on, and so does begin().
   void rely_on(cluster::MemberStatuses judged);
@@ -54,11 +57,14 @@ class Restoration {
   [[nodiscard]] checkpoint::Checkpoint salvage_stopped();
   [[nodiscard]] bool is_stopped_here() const;
   [[nodiscard]] bool majority_answers() const;
+  [[nodiscard]] bool majority_is_off() const;
+  void require_final() const;
   [[nodiscard]] std::string names_of(cluster::ServerSet servers) const;
   [[nodiscard]] Lineage highest_known(std::uint32_t key_serial);
   void stage(const checkpoint::Checkpoint& state);
   void require_unmoved();
-  void require_no_later_history();
+  void require_room() const;
+  void require_no_later_history(Lineage known);
   void hold_further_changes() const;
   void require_good_certificates(cluster::Serials revoked) const;
   void require_key_everywhere(std::uint32_t current) const;
@@ -75,8 +81,11 @@ class Restoration {
   std::map<std::size_t, std::optional<Progress>> progress_;  ///< By server, from before those.
   std::vector<std::string> left_out_;
   std::vector<std::uint64_t> stops_;
+  std::vector<std::size_t> halted_;  ///< Those that wrote until stop_and_salvage().
+  bool has_stopped_ = false;
   cluster::ServerSet off_;                      ///< Without this server.
   std::optional<cluster::LogFolder> own_disk_;  ///< If this server is stopped, and has a log folder.
+  bool is_for_one_site_ = false;                ///< As `survive` is, whose other site must be emptied.
   bool is_reunion_ = false;
 };
 

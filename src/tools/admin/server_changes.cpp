@@ -68,7 +68,7 @@ ServerChange::ServerChange(settings::ServerConfig config)
     const cluster::MemberStatuses statuses =
         cluster::SupervisorLinks(cluster_of(list_)).ask_all(cluster::kSilenceTimeout);
     if (std::ranges::none_of(statuses, &std::optional<cluster::MemberStatus>::has_value))
-      throw InputError(fmt::format("none of {} answers", fmt::join(list_.names(), ", ")));
+      throw NobodyAnswers(fmt::format("none of {} answers", fmt::join(list_.names(), ", ")));
     for (const std::optional<cluster::MemberStatus>& status : statuses) {
       if (status && status->refuses_asker)
         throw InputError(

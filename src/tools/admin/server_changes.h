@@ -7,9 +7,14 @@
 
 namespace kestrel::admin {
 
+class NobodyAnswers : public InputError {
+ public:
+  using InputError::InputError;
+};
+
 class ServerChange {
  public:
-  /// Follows the servers that these settings name to the latest list. Throws InputError if none answers.
+  /// Follows the servers that these settings name to the latest list. Throws InputError if it cannot.
   explicit ServerChange(settings::ServerConfig config);
 
   [[nodiscard]] const config::ServerList& list() const { return list_; }

@@ -46,10 +46,16 @@ std::string verdict_on_loss(const cluster::MemberStatuses& statuses, cluster::Se
     return "Later updates may be lost, even if acknowledged: a log of this site is missing, damaged or out "
            "of date.\n";
   std::string lines =
-      loss == cluster::Loss::kNone
-          ? "No acknowledged update is lost, since the other site could commit nothing without this one.\n"
-          : "Later updates may be lost, but only if the other site acknowledged them alone. It does that "
-            "only after every server here was shut down, or was named in `--confirm-off` there.\n";
+      "Later updates may be lost, but only if the other site acknowledged them alone. It does that only "
+      "after "
+      "every server here was shut down, or was named in `--confirm-off` there.\n";
+  if (loss == cluster::Loss::kNone)
+    lines = "No acknowledged update is lost, since the other site could commit nothing without this one.\n";
+  if (loss == cluster::Loss::kEarlier) {
+    lines =
+        "This site has begun a history of its own before, and keeps what it has acknowledged since. What the "
+        "other site held then may be lost, even if acknowledged: only the first run could tell.\n";
+  }
   if (std::ranges::any_of(statuses, [](const auto& each) { return each && !each->unbroken; })) {
     lines +=
         "A server here has restarted. So this holds only if its disk is no old copy, and the others were not "
@@ -136,6 +142,7 @@ struct Survive : SiteCommand {
     if (restoration.can_commit()) throw InputError("this site's log has a quorum, so it goes on already");
     admin::SettledState settled = stop_log(restoration, admin::Past::kMayBeLost);
     fmt::print("{}", verdict_on_loss(restoration.statuses(), site));
+    std::fflush(stdout);  // A second run cannot give this verdict again.
     restoration.leave_out_the_silent();
     go_on(restoration, settled);
     fmt::print(
@@ -176,7 +183,20 @@ struct Reunite : SiteCommand {
       if (!site[server] && (held > origin || (held == origin && !is_half_done)))
         throw InputError(name + " holds this history or a later one, so there is nothing to reunite");
     }
-    admin::SettledState settled = stop_log(restoration, past_of_survivors(restoration, own, site));
+    const admin::Past past = past_of_survivors(restoration, own, site);
+    try {
+      stop_and_go_on(restoration, past, origin);
+    } catch (const InputError& refusal) {
+      throw InputError(refusal.what() + restoration.resume());
+    }
+    return 0;
+  }
+
+  void stop_and_go_on(admin::Restoration& restoration, admin::Past past, Lineage origin) const {
+    const settings::ServerConfig& config = restoration.config();
+    const cluster::MemberStatuses& statuses = restoration.statuses();
+    const cluster::ServerSet site = own_site_of(config);
+    admin::SettledState settled = stop_log(restoration, past);
     const std::optional<std::size_t> holder = cluster::best_log(statuses);
     if (!holder || statuses[*holder]->position->lineage != origin)
       throw InputError("this site has no sound log, so updates may be lost: see `kestrel recover`");
@@ -187,7 +207,6 @@ struct Reunite : SiteCommand {
       }
     }
     go_on(restoration, settled);
-    return 0;
   }
 };
 

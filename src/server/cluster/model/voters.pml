@@ -11,7 +11,9 @@
  * looks like a power cut that spoils one disk.
  *
  * With MEMORY, any server that has voted may still remember that, and the disk of one may then be a copy that has all
- * which it remembers. That copy counts as the one old disk until its server votes again.
+ * which it remembers. That copy counts as the one old disk until its server votes again. A write then airs, and is
+ * checked as an acknowledged one is, once a quorum of the voters remember it. With EMPTY_AND_OLD, a copy that has less than
+ * its server remembers counts as a lost log.
  *
  * A story has STEPS entries or seeds, and a last seed. It begins with all SERVERS voting, or with REPLACED a
  * bare majority. With CHANGES, so many servers are added or removed on the way, and with SHRINKING only
@@ -48,6 +50,9 @@
  *   VOTER_PROMISED   a later generation may have been promised
  * These change the rule by which a majority that remembers does without the rest:
  *   MEMORY_BLIND     a disk need not hold what its server remembers
+ *   MEMORY_UNTOLD    a write airs as soon as it has committed
+ *   MEMORY_STALE     a memory proves a disk although its server has run without it since
+ *   MEMORY_UNHEEDED  with EMPTY_AND_OLD, a copy that has less than its server remembers is merely not proved
  *   MEMORY_OF_ANY    they need not be voters, nor include all voters
  *   MEMORY_UNWARNED  a voter is removed without a warning
  *   MEMORY_HALF_WARNED half of the voters are enough to warn, as they are for a server that the list has dropped
@@ -125,8 +130,8 @@ byte remembers = ALL, seated = ALL;
 byte warned[5];       /* Those that were told of that server's removal. */
 byte least = 32;      /* The rank that server 0 remembers of its disk. */
 bit recent;           /* The old disk is a copy that has reached it. */
-byte proved, other;
-#define SCRATCH proved = 0; other = 0;
+byte proved, other, disproved;
+#define SCRATCH proved = 0; other = 0; disproved = 0;
 #else
 #define SCRATCH
 #endif
@@ -186,8 +191,10 @@ inline write() {
   saved = acknowledged && CHANGES == 0 && COUNT(reached) > MINORITY
 #endif
 #ifdef MEMORY
-  /* A server remembers only what it has applied, and the others may be enough. */
-  if :: HAS(reached, 0) && (CHANGES > 0 || COUNT(reached) <= MINORITY + 1) -> least = RANK(leader) :: else fi
+  /* The others may be enough to remember it. */
+#ifndef MEMORY_UNTOLD
+  if :: HAS(reached, 0) && (CHANGES > 0 || !IS_QUORUM(reached & ~1, last)) -> least = RANK(leader) :: else fi
+#endif
 #endif
 }
 
@@ -416,10 +423,12 @@ inline join() {
 #define NO_OTHER_SEEDER (!TRUSTED_SINCE(disk[best].generation + 1))
 #endif
 #define NO_OTHER_VOTER (((disk[best].voters | disk[best].earlier) & ~proved) == 0 && !TRUSTED_SINCE(disk[best].generation))
+#define DISPROVED disproved
 #define MOST_ARE_PROVED (COUNT(proved) > MINORITY)
 #define REMEMBERED (UNLISTED == 0 && MOST_ARE_PROVED && ((STILL_VOTE && NO_OTHER_SEEDER) || NO_OTHER_VOTER))
 #else
 #define MOST_ARE_PROVED false
+#define DISPROVED false
 #define REMEMBERED false
 #endif
 #define CAN_SPARE (UNLISTED == 0 && (ALL_VOTERS_ANSWER || ONE_VOTER_IS_SPARE || TWO_HAVE_RUN_ON || REMEMBERED))
@@ -462,6 +471,9 @@ inline strike() {
      choose(lost, LIST & ~silent & ~1, MINORITY);
      d_step { EACH { if :: HAS(lost, each) -> erase(disk[each]); promised[each] = 0 :: else fi }; skip };
      copy(copied, disk[0]); promised[0] = copied_promise; unbroken = unbroken & ~lost & ~1;
+#ifdef MEMORY
+     if :: HAS(remembers, 0) && RANK(copied) < least -> disproved = 1 :: skip fi;
+#endif
      forget(lost | !IS_RECENT);
      /* Nothing but a saved write need outlast that. */
      missed = ALL; acknowledged = saved; leader.generation = 0; ended = 1; steps = STEPS + 1
@@ -484,6 +496,11 @@ inline strike() {
   :: !rolled_back && copied_promise != 0 && missed == 0 && HAS(remembers, 0) && IS_RECENT && copied_revision == kept[0] ->
      copy(copied, disk[0]); promised[0] = copied_promise;
      rolled_back = 1; recent = 1; unbroken = unbroken & ~1
+#endif
+#ifdef MEMORY_STALE
+  :: !rolled_back && copied_promise != 0 && missed == 0 && copied.generation < disk[0].generation ->
+     copy(copied, disk[0]); promised[0] = copied_promise; forget(1); remembers = remembers | 1;
+     rolled_back = 1; unbroken = unbroken & ~1
 #endif
   :: rolled_back
   fi;
@@ -578,6 +595,9 @@ inline restart() {
   assert(!saved || COUNT(missed) > MINORITY ||
          disk[0].written || disk[1].written || disk[2].written || disk[3].written || disk[4].written);
   d_step { survey() };
+#if defined(MEMORY) && !defined(MEMORY_UNHEEDED)
+  lost = lost | disproved;
+#endif
 #ifndef LIST_IGNORED
   if :: KNOW_BETTER & LIST & ~silent & ~absent -> best = 5 :: else fi;
 #endif
@@ -592,7 +612,7 @@ inline restart() {
      :: SERVERS > 3 && lost != 0 && COUNT(lost | silent) >= 2 && RESTS_ON_ONE_DISK && !MOST_ARE_PROVED -> steps = STEPS + 1
      :: SERVERS == 3 && lost != 0 && RESTS_ON_LAST_VOTER && !MOST_ARE_PROVED -> steps = STEPS + 1
      /* No rule can tell, so the story is not judged. */
-     :: SERVERS == 3 && lost != 0 && (disk[best].voters == ALL || last > disk[best].generation) -> steps = STEPS + 1
+     :: SERVERS == 3 && lost != 0 && !DISPROVED && (disk[best].voters == ALL || last > disk[best].generation) -> steps = STEPS + 1
 #endif
      :: else -> if :: steps <= STEPS -> choose_equal() :: else fi; skip; d_step { seed() }
      fi

@@ -1,0 +1,53 @@
+#include "server/cluster/list_listener.h"
+
+#include <mutex>
+
+#include "server/cluster/etcd_process.h"
+#include "server/cluster/rpc_server.h"
+#include "server/cluster/supervisor_link.h"
+
+namespace kestrel::cluster {
+
+class ListListener::Port final : public supervision::Supervision::Service {
+ public:
+  explicit Port(const ClusterSettings& settings)
+      : feed_(settings.feed), name_(settings.members[settings.self].name) {
+    grpc::ServerBuilder builder;
+    builder.RegisterService(this);
+    const std::string address = listen_address(settings, settings.members[settings.self].supervisor_port);
+    server_.emplace(builder, config::HostPort::parse(address), server_credentials(settings));
+  }
+
+  grpc::Status Ask(grpc::ServerContext* /*context*/, const supervision::Request* request,
+                   supervision::MemberStatus* /*reply*/) override {
+    if (request->feed() != feed_ || request->addressee() != name_) return grpc::Status::CANCELLED;
+    try {
+      config::ServerList list = config::decode_server_list(request->list());
+      const std::scoped_lock lock(mutex_);
+      if (list.revision > heard_.revision) heard_ = std::move(list);
+    } catch (const FormatError& error) {
+      return {grpc::INVALID_ARGUMENT, error.what()};
+    }
+    return {grpc::FAILED_PRECONDITION, "this server has yet to start"};
+  }
+
+  config::ServerList heard() {
+    const std::scoped_lock lock(mutex_);
+    return heard_;
+  }
+
+ private:
+  const FeedId feed_;
+  const std::string name_;
+  std::mutex mutex_;
+  config::ServerList heard_;
+  std::optional<RpcServer> server_;
+};
+
+ListListener::ListListener(const ClusterSettings& settings) : port_(std::make_unique<Port>(settings)) {}
+
+ListListener::~ListListener() = default;
+
+config::ServerList ListListener::heard() const { return port_->heard(); }
+
+}  // namespace kestrel::cluster
