@@ -109,11 +109,7 @@ def test_no_authority_goes_back(feeds, tmp_path, release, verb, remembering):
         assert "--encrypted" in refusal and "anybody may publish" in refusal
         kept, word = "", ["--encrypted", "--seats", write_list(tmp_path, {1: "*", 2: ""})]
     else:
-        kept, word = "kept,gone", [
-            "--seats",
-            write_list(tmp_path, {1: "*"}),
-            *["--confirm-numbers"] * (not is_lone),
-        ]
+        kept, word = "kept,gone", ["--seats", write_list(tmp_path, {1: "*"}), "--confirm-numbers"]
     kestrel(*command, *word, *(["--publisher", "new"] if verb == "create" else ["--publishers", kept]))
     if verb == "create":
         feeds.append(feed := Feed(tmp_path / "rebuilt"))

@@ -37,7 +37,7 @@ def test_a_certificate_that_was_revoked_after_the_backup_stays_revoked(make_feed
     assert_refused(former, *feed.start().servers)
 
     # Disks that know the revocations need no word on them.
-    restore_unvouched(feed, backup)
+    restore_unvouched(feed, backup, "--clear-air")
     assert_refused(former, *feed.servers)
 
 

@@ -174,7 +174,7 @@ def test_a_restore_with_an_old_root_key_encrypts_on_the_operators_word_and_marks
         "--seats",
         write_list(tmp_path, {1: "*"}),
     )
-    assert "has no seats, so it would air in the clear" in kestrel(*restore, check=False).stderr
+    assert "whether the air was encrypted" in kestrel(*restore, check=False).stderr
     lose(*feed.servers)
     kestrel(*restore, "--encrypted", "--confirm-numbers", "--no-login")
     assert tomllib.loads((feed.folder / "root.key").read_text())["has_seats"]
@@ -423,19 +423,23 @@ def test_a_feed_is_not_healthy_without_a_server_that_its_restore_overlooked(make
     kestrel("restore", "--config", first.config, tmp_path / "backup", *PLAIN)
     start(added := feed.servers[3])
     wait_until(lambda: "later list" in str(first.status().get("problems")), "the problem")
-    kestrel("restore", "--config", added.config, tmp_path / "backup", "--root", feed.folder / "root.key")
+    root = "--root", feed.folder / "root.key"
+    kestrel("restore", "--config", added.config, tmp_path / "backup", *root, "--clear-air")
     feed.wait_until_healthy()
 
 
 @pytest.mark.parametrize("encrypted", [False, True])
-def test_a_restore_of_a_running_feed_needs_nobody_to_vouch(make_feed, tmp_path, encrypted):
+def test_a_restore_of_a_running_feed_asks_only_about_the_air(make_feed, tmp_path, encrypted):
     feed = make_feed(*["--encrypted"] * encrypted, servers=3)
     first, listed_seats = feed.servers[0], write_list(tmp_path, {1: "*"})
     if encrypted:
         seats(feed, "apply", listed_seats)
     kestrel("backup", "--config", first.config, tmp_path / "backup")
     feed.redis().hset("K0001", "bid", "2.00")
-    kestrel("restore", "--config", first.config, tmp_path / "backup", *["--seats", listed_seats] * encrypted)
+    restore = "restore", "--config", first.config, tmp_path / "backup"
+    word = ["--seats", listed_seats] if encrypted else ["--clear-air"]
+    assert word[0] in kestrel(*restore, check=False).stderr
+    kestrel(*restore, *word)
     assert feed.start().redis().hget("K0001", "bid") == "1.00"
 
 

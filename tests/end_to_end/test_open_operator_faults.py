@@ -171,7 +171,7 @@ def test_a_prepared_feed_is_encrypted_without_a_gap_after_a_restore(make_feed, t
     seats(feed, "prepare", "--root", feed.folder / "root.key")
     seats(feed, "apply", listed)
     command(server, "backup", tmp_path / "backup")
-    command(server, "restore", tmp_path / "backup", "--seats", listed)
+    command(server, "restore", tmp_path / "backup", "--seats", listed, "--clear-air")
     seats(feed, "encrypt")
     try:
         server.redis().hset("K0001", "volume", 7)

@@ -19,7 +19,7 @@ def changed(make_feed, tmp_path):
         feed = make_feed(servers=servers)
         kestrel("backup", "--config", feed.servers[0].config, tmp_path / "backup")
         feed.redis().hset("K0001", "bid", "2.00")
-        return feed, ("restore", "--config", feed.servers[0].config, tmp_path / "backup")
+        return feed, ("restore", "--config", feed.servers[0].config, tmp_path / "backup", "--clear-air")
 
     return make
 

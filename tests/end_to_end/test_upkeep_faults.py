@@ -137,7 +137,9 @@ def test_a_restore_keeps_a_server_whose_popularity_file_was_refused(make_feed, t
     (server.bundle / "popularity.csv").write_text("key,weight\nK0001,5\nK0002,n/a\n")
     server.process.send_signal(signal.SIGHUP)
     wait_until(lambda: "keeping the old settings" in server.log.read_text(), "the refusal")
-    with running(KESTREL, "restore", tmp_path / "backup", "--config", server.config) as restore:
+    with running(
+        KESTREL, "restore", tmp_path / "backup", "--clear-air", "--config", server.config
+    ) as restore:
         wait_until(lambda: restore.poll() is not None or not server.running(), "the restore")
     if not server.running():
         pytest.fail("the server has ended")

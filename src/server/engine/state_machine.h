@@ -1,6 +1,7 @@
 // This server's copy of the committed state. Every server applies the same entries to it.
 #pragma once
 
+#include <atomic>
 #include <shared_mutex>
 
 #include "base/record/assert.h"
@@ -9,8 +10,8 @@
 
 namespace kestrel::engine {
 
-/// One thread changes it and may use all of it. Other threads may call read(), schema(), seats() and
-/// write_ahead() alone.
+/// One thread changes it and may use all of it. Other threads may call read(), schema(), seats(),
+/// is_frozen() and write_ahead() alone.
 class StateMachine {
  public:
   /// `on_seats` is told of each revision of the seats, as the transmitter is.
@@ -71,6 +72,7 @@ class StateMachine {
   void read(const std::function<void(const store::ChannelStores*)>& reader) const;
   [[nodiscard]] std::shared_ptr<const Schema> schema() const;
   [[nodiscard]] seats::SeatState seats() const;
+  [[nodiscard]] bool is_frozen() const { return is_frozen_; }
 
  private:
   [[nodiscard]] const sequencer::CommittedState& state() const {
@@ -86,6 +88,7 @@ class StateMachine {
   mutable std::shared_mutex store_mutex_;
   std::unique_ptr<sequencer::CommittedState> state_;
   Version base_ = 0;
+  std::atomic<bool> is_frozen_ = false;  ///< As the controls have it.
 
   const sequencer::Entry* expected_ = nullptr;
   std::mutex ahead_mutex_;

@@ -26,7 +26,8 @@ class LeaderInbox {
     std::optional<std::string> successor;  ///< Empty text leaves the choice to the broadcaster.
     std::optional<Schema> schema;
     std::vector<publishers::PublisherTable> publishers;  ///< Each is to follow the revision before its own.
-    Bytes seat_change;  ///< The last that was offered. The authors of any others try again.
+    Bytes seat_change;            ///< The last that was offered. The authors of any others try again.
+    std::optional<bool> freezes;  ///< For a rebuild, or no longer.
   };
 
   void open(Epoch epoch) {
@@ -110,11 +111,18 @@ class LeaderInbox {
     return epoch_ != 0;
   }
 
+  bool propose_freeze(bool freezes) {
+    const std::scoped_lock lock(mutex_);
+    work_.freezes = freezes;
+    return epoch_ != 0;
+  }
+
   /// Adds what has been left since the last call to `work`.
   void move_into(Work& work) {
     const std::scoped_lock lock(mutex_);
     if (work_.successor) work.successor = work_.successor;
     if (work_.schema) work.schema = work_.schema;
+    if (work_.freezes) work.freezes = work_.freezes;
     if (!work_.seat_change.empty()) work.seat_change = std::move(work_.seat_change);
     for (publishers::PublisherTable& table : work_.publishers) work.publishers.push_back(std::move(table));
     work_ = {};

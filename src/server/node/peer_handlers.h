@@ -5,8 +5,9 @@
 
 namespace kestrel::node {
 
-/// `status` gives this server's status as JSON, and `recall` answers a restore.
+/// `status` gives this server's status as JSON, `recall` answers a restore, and `own_settings` a rebuild.
 peers::PeerServer::Handlers peer_handlers_of(NodeContext& node, std::function<std::string()> status,
-                                             std::function<Bytes()> recall);
+                                             std::function<Bytes()> recall,
+                                             std::function<Bytes()> own_settings);
 
 }  // namespace kestrel::node

@@ -84,8 +84,10 @@ settings::ServerConfig with_directory(settings::ServerConfig config) {
 }  // namespace
 
 struct Server::Parts {
-  Parts(settings::ServerConfig settings, Recall read_disk)
-      : config(with_directory(std::move(settings))), recall(std::move(read_disk)) {
+  Parts(settings::ServerConfig settings, Recall read_disk, OwnSettings read_bundle)
+      : config(with_directory(std::move(settings))),
+        recall(std::move(read_disk)),
+        own_settings(std::move(read_bundle)) {
     settings::save_peer_key(config);
     fixed_settings = settings::fixed_settings_of(config);
   }
@@ -104,7 +106,7 @@ struct Server::Parts {
 
   peers::PeerServer::Handlers peer_handlers() {
     peers::PeerServer::Handlers handlers = peer_handlers_of(
-        node, [this] { return status::to_text(report()); }, [this] { return recall(config); });
+        node, [this] { return status::to_text(report()); }, [this] { return recall(config); }, own_settings);
     handlers.revoked = [this] { return supervisor.revoked(); };
     return handlers;
   }
@@ -165,6 +167,7 @@ struct Server::Parts {
 
   settings::ServerConfig config;
   Recall recall;
+  OwnSettings own_settings;
   std::optional<std::string> shared_authority = shared_authority_of(config);
   settings::FixedSettings fixed_settings;
   std::mutex air_mutex;
@@ -187,8 +190,8 @@ struct Server::Parts {
   Engine engine{connect_access()};
 };
 
-Server::Server(settings::ServerConfig config, Recall recall)
-    : parts_(std::make_unique<Parts>(std::move(config), std::move(recall))) {}
+Server::Server(settings::ServerConfig config, Recall recall, OwnSettings own_settings)
+    : parts_(std::make_unique<Parts>(std::move(config), std::move(recall), std::move(own_settings))) {}
 
 Server::~Server() = default;
 

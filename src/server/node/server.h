@@ -14,9 +14,11 @@ class Server {
  public:
   /// Tells a restore what the disk holds.
   using Recall = std::function<Bytes(const settings::ServerConfig&)>;
+  /// Tells a rebuild what the bundle's settings say.
+  using OwnSettings = std::function<Bytes()>;
 
   /// Throws InputError if a port or the data folder is taken, or a file cannot be used.
-  Server(settings::ServerConfig config, Recall recall);
+  Server(settings::ServerConfig config, Recall recall, OwnSettings own_settings);
   ~Server();
 
   /// Opens and closes all that such a server needs but its status port, and calls no other server. Throws as

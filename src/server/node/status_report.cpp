@@ -248,6 +248,7 @@ status::Report own_report(NodeContext& node, const std::string& member, const re
             {"commit", seconds(status.busy.appending)},
             {"apply", seconds(status.busy.applying)}}},
           {"refusing", status.refusing},
+          {"frozen", node.state_machine.is_frozen()},
           {"silent_publishers", status.silent_publishers},
           {"unfinished_loads", loads_json(node, heartbeat.feed_time)},
           {"peers", peers_json(node)},

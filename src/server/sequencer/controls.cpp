@@ -12,7 +12,8 @@ enum Tag : std::uint8_t {
   kClocks,
   kRoster,
   kHeldToRestore,
-  kPublishers
+  kPublishers,
+  kFrozen
 };
 
 }  // namespace
@@ -30,6 +31,7 @@ void write_controls(Writer& out, const Controls& controls) {
     out.varint(kClocks);
     write_clock_record(out, controls.clocks);
   }
+  if (controls.is_frozen) out.varint(kFrozen);
   out.varint(kEnd);
 }
 
@@ -53,6 +55,9 @@ Controls read_controls(Reader& in) {
         break;
       case kClocks:
         controls.clocks = read_clock_record(in);
+        break;
+      case kFrozen:
+        controls.is_frozen = true;
         break;
       case kHeldToRestore:
         read_names(in);  // Only 0.4.0 used these.

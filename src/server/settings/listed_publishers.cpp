@@ -53,11 +53,12 @@ void read_credentials(const config::SettingsTable& table, PublisherConfig& publi
 
 PublisherConfig read_section(const config::SettingsTable& table, std::set<std::string>& names) {
   table.allow_only({"name", "credential", "credential_hashes", "key_prefixes", "fields", "may_list",
-                    "silence_deadline_ms", "occasional", "id", "written", "streams"});
+                    "silence_deadline_ms", "occasional", "id", "written", "streams", "heirs"});
   PublisherConfig publisher{.name = read_name(table, "name", names)};
   read_credentials(table, publisher);
   if (table.has("id")) publisher.kept_id = table.feed_id("id");
   publisher.conduct = read_conduct(table);
+  publisher.heirs = table.texts("heirs");
   for (const char* key : {"key_prefixes", "fields"}) {
     if (table.has(key) && table.texts(key).empty()) table.refuse(key, "is empty. To allow all, leave it out");
   }
@@ -119,6 +120,13 @@ ListedPublishers read_listed_publishers(const config::SettingsTable& root) {
                    "is or was another publisher's. Add this one afterwards, with `kestrel publisher add`");
     }
   }
+  for (const config::SettingsTable& table : root.tables("publishers")) {
+    for (const std::string& heir : table.texts("heirs")) {
+      if (heir == table.text("name") ||
+          std::ranges::count(listed.sections, heir, &PublisherConfig::name) == 0)
+        table.refuse("heirs", "has " + in_quotes(heir) + ", which is not another of these publishers");
+    }
+  }
   const config::SettingsTable revoked = root.table("revoked");
   revoked.allow_only({"credentials"});
   for (const std::string& text : printed_hashes(revoked, "credentials", sizeof(publishers::Fingerprint)))
@@ -164,8 +172,13 @@ PublisherTable with_first_publishers(PublisherTable table, const ListedPublisher
   table.revoked.insert(listed.revoked.begin(), listed.revoked.end());
   if (table.is_open() && listed.sections.empty()) return table;
   table.revision = 1;
-  for (const PublisherConfig& section : listed.sections)
+  for (const PublisherConfig& section : listed.sections) {
     enter_listed(table, section.id(), row_of(section, feed));
+    std::set<PublisherId> heirs;
+    for (const std::string& heir : section.heirs)
+      heirs.insert(std::ranges::find(listed.sections, heir, &PublisherConfig::name)->id());
+    table.rows[section.id()].heirs.assign(heirs.begin(), heirs.end());
+  }
   for (const auto& [id, row] : table.rows) {
     for (const CredentialHash& hash : row.credentials) table.earlier.erase(publishers::fingerprint_of(hash));
   }

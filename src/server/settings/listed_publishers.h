@@ -22,6 +22,7 @@ struct PublisherConfig {
   std::vector<publishers::CredentialHash> credential_hashes;
   std::optional<PublisherId> kept_id;
   publishers::Conduct conduct;
+  std::vector<std::string> heirs;
 
   [[nodiscard]] PublisherId id() const { return kept_id.value_or(first_id_of(name)); }
 };

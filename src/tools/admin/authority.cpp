@@ -59,11 +59,15 @@ SettledState settle_authority(const settings::ServerConfig& server, checkpoint::
                     [](const Memory& each) { return std::tuple(each.is_live, each.lineage, each.version); });
   Memory restored = memory_of(state);
   const publishers::PublisherTable earlier_publishers = restored.state.controls.publishers;
+  const std::uint32_t key_serial = current_key_serial(restored, memories, word);
+  // Every rebuild takes a later key, and these servers know nothing of what their successors did.
+  const bool may_go_back =
+      past == Past::kMayBeLost && key_serial > std::max(restored.state.controls.key_serial, 1U);
   for (Memory& memory : memories) {
-    if (past != Past::kOfAnotherFeed && !memory.began_with(restored)) memory.is_live = false;
+    memory.is_last = !may_go_back && memory.began_with(restored);
+    if (past != Past::kOfAnotherFeed && !memory.is_last) memory.is_live = false;
     (past == Past::kRebuilt ? keep_refusals : keep_revocations)(memory, restored);
   }
-  const std::uint32_t key_serial = current_key_serial(restored, memories, word);
   restored.state.controls.key_serial = key_serial;
   const std::string doubt = doubt_of_login(server, past, memories, word, restored.state.controls.publishers);
   const bool rehearses_encrypted =
@@ -91,6 +95,8 @@ SettledState settle_authority(const settings::ServerConfig& server, checkpoint::
   restored.state.retries = {};
   restored.state.silence.doubt_all(restored.state.controls.publishers);
   restored.state.starts_lineage = true;
+  // Any other new history needs a later key than the bundles that the rebuild has written.
+  if (past != Past::kWhole) restored.state.controls.is_frozen = false;
   state.server_state = sequencer::encode_server_state(restored.state);
   const bool is_unmarked = word.root && !word.root->has_seats && restored.state.seats.exists();
   return {std::move(state), {key_serial, word.heard.lineage}, lines, is_unmarked ? word.root_file : ""};

@@ -76,7 +76,12 @@ void Certifier::save(const std::filesystem::path& folder) const {
 }
 
 void Certifier::save_renewal() const try {
-  if (!folder_.empty()) os::write_file(folder_ / kServersAuthorityFile, as_bytes(servers_authority_.value()));
+  if (folder_.empty()) return;
+  if (servers_authority_) {
+    os::write_file(folder_ / kServersAuthorityFile, as_bytes(*servers_authority_));
+  } else {
+    remove(folder_ / kServersAuthorityFile);
+  }
 } catch (const std::system_error& error) {
   spdlog::warn("{}. With that folder, `kestrel certify` needs a new bundle's server.toml as --config",
                error.what());

@@ -51,6 +51,31 @@ Remains remains_beside(const fs::path& root_file, FeedId feed) {
   return remains;
 }
 
+/// An offline bundle may have missed a change of authority, so any one will do.
+void require_authority_of_bundles(Certifier certifier, const fs::path& root_file, FeedId feed) {
+  std::string objection;
+  for (const fs::path& file : server_files_beside(root_file, feed)) {
+    const std::optional<settings::TlsFiles> tls = settings::load_server_config(file).tls;
+    if (!tls || !exists(tls->authority)) continue;
+    try {
+      return certifier.follow(*tls);
+    } catch (const InputError& error) {
+      objection = error.what();
+    }
+  }
+  if (!objection.empty())
+    throw InputError(objection +
+                     ". Put their authority.* there, or move the bundles away if they are outdated");
+}
+
+sequencer::ServerState first_state(const settings::ServerConfig& feed) {
+  sequencer::ServerState state;
+  state.controls.publishers = settings::with_first_publishers({}, feed.publishers, feed.feed);
+  for (const settings::PublisherConfig& publisher : feed.publishers.sections)
+    state.silence.recall(publisher.id(), publisher.conduct);
+  return state;
+}
+
 class FeedWriter {
  public:
   FeedWriter(fs::path folder, NewFeed feed)
@@ -61,9 +86,7 @@ class FeedWriter {
                                                     wire::random_seed(), 1, feed_.encrypted}) {
     feed_.settings.feed = root_.feed;
     feed_.settings.root_key = wire::public_key_of(root_.seed);
-    state_.controls.publishers = settings::with_first_publishers({}, feed_.settings.publishers, root_.feed);
-    for (const settings::PublisherConfig& publisher : feed_.settings.publishers.sections)
-      state_.silence.recall(publisher.id(), publisher.conduct);
+    state_ = feed_.state ? std::move(*feed_.state) : first_state(feed_.settings);
     if (feed_.predecessor) {
       succeed(*feed_.predecessor);
     } else {
@@ -108,7 +131,10 @@ class FeedWriter {
                                                   std::move(remains.memories), word);
     state_ = sequencer::decode_server_state(settled.state.server_state);
     lines_ = settled.lines;
-    if (has_authority_beside(word.root_file)) certifier_.emplace(fs::absolute(word.root_file).parent_path());
+    if (has_authority_beside(word.root_file)) {
+      certifier_.emplace(fs::absolute(word.root_file).parent_path());
+      if (!feed_.state) require_authority_of_bundles(*certifier_, word.root_file, root_.feed);
+    }
     lineage_ = cluster::lineage_after(std::max(settled.heard.lineage, remains.lineage), os::wall_now());
     signing_key_ = next_signing_key(word.root_file, settled.heard.key_serial);
     root_ = change_root_key(word.root_file,
@@ -128,6 +154,14 @@ class FeedWriter {
     return {root_.feed, lineage_, {}, feed_.store, sequencer::encode_server_state(state_), feed_.loads};
   }
 
+  [[nodiscard]] OwnSettings settings_of(const std::string& server) const {
+    if (!feed_.own_settings.empty()) return feed_.own_settings.at(server);
+    std::string text = without_publishers(feed_.settings_text);
+    const BundledWitnesses& watching = feed_.witnesses.at(server);
+    if (feed_.settings.witnesses.empty()) text += witnesses_text(watching.witnesses);
+    return {text, watching.files};
+  }
+
   void write_bundle(const settings::ServerAddress& server) const {
     const fs::path bundle = folder_ / server.name;
     os::make_folder(bundle);
@@ -142,11 +176,10 @@ class FeedWriter {
       certificates_.at(server.name).write(bundle / "tls");
       config.tls = settings::tls_files_in("tls");
     }
-    std::string text = server_heading_text(config) + without_publishers(feed_.settings_text);
-    const BundledWitnesses& watching = feed_.witnesses.at(server.name);
-    if (feed_.settings.witnesses.empty()) text += witnesses_text(watching.witnesses);
-    write_private_files(bundle, watching.files);
-    os::write_file(bundle / kServerFile, as_bytes(text), os::kPrivateFile);
+    const OwnSettings own = settings_of(server.name);
+    write_private_files(bundle, own.files);
+    os::write_file(bundle / kServerFile, as_bytes(server_heading_text(config, own.heading) + own.text),
+                   os::kPrivateFile);
 
     config = settings::load_server_config(bundle / kServerFile);
     os::write_file(config.signing_key_file, as_bytes(settings::signing_key_text(signing_key_)),

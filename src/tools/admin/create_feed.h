@@ -5,6 +5,7 @@
 #include "server/loads/load_state.h"
 #include "tools/admin/authority.h"
 #include "tools/admin/bundled_witnesses.h"
+#include "tools/admin/own_settings.h"
 
 namespace kestrel::admin {
 
@@ -20,6 +21,10 @@ struct NewFeed {
   bool encrypted = false;
   std::map<std::string, BundledWitnesses> witnesses;  ///< By server.
   std::vector<Memory> memories;  ///< Of the predecessor, besides what the bundles beside its root key hold.
+  /// These two are a running predecessor's, and take the place of the settings' text, publishers and
+  /// witnesses.
+  std::optional<sequencer::ServerState> state;
+  std::map<std::string, OwnSettings> own_settings;  ///< By server.
 };
 
 /// Throws InputError unless the folder is missing or empty.

@@ -12,7 +12,10 @@ struct Memory {
   Version version = 0;
   sequencer::ServerState state;
   ChannelTable channels;
-  bool is_live = false;  ///< It is the running feed's, so it has missed nothing of its history.
+  /// It is the running feed's, so it has missed nothing of its own history. It knows nothing of what a
+  /// rebuild or a restore has begun elsewhere.
+  bool is_live = false;
+  bool is_last = false;  ///< It is of the feed that is being restored, and no rebuild can have followed it.
 
   [[nodiscard]] bool began_with(const Memory& other) const {
     return state.first_stamp == other.state.first_stamp;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/os/clock.h"
+#include "server/sequencer/controls.h"
 #include "server/status/server_reports.h"
 #include "tools/admin/seat_changes.h"
 
@@ -103,6 +104,18 @@ void make_saved_change(const settings::ServerConfig& config, const std::function
     throw PeerError(std::string("the change has been made, but may yet be lost: ") + error.what());
   }
   throw PeerError("the feed has been restored meanwhile, which may have undone the change: run this again");
+}
+
+bool is_frozen_on(PeerClient& server) {
+  return status::Report::parse(server.ask(PeerRequest::kStatus, {}, kCallTimeout)).value("frozen", false);
+}
+
+/// The broadcaster would drop the change without a word.
+void make_change(const settings::ServerConfig& config, const std::function<void()>& commit) {
+  make_saved_change(config, [&] {
+    if (call_broadcaster(config, is_frozen_on)) throw InputError(std::string(sequencer::kFrozenForRebuild));
+    commit();
+  });
 }
 
 /// Gives the table once it has the revision of `wanted`, by this change or by another. Only one offer of a
@@ -221,7 +234,7 @@ Schema live_schema(const settings::ServerConfig& config) { return call_broadcast
 Schema change_schema(const settings::ServerConfig& config,
                      const std::function<Schema(const Schema&)>& change) {
   Schema schema;
-  make_saved_change(config, [&] { schema = commit_schema(config, change); });
+  make_change(config, [&] { schema = commit_schema(config, change); });
   wait_for_standbys(config, schema);
   return schema;
 }
@@ -242,8 +255,22 @@ publishers::PublisherTable live_publishers(const settings::ServerConfig& config)
 
 void change_publishers(const settings::ServerConfig& config,
                        const std::function<void(publishers::PublisherTable&)>& change) {
-  make_saved_change(config, [&] { commit_publishers(config, change); });
+  make_change(config, [&] { commit_publishers(config, change); });
   wait_for_logins(config);
+}
+
+bool set_frozen(const settings::ServerConfig& config, bool is_frozen) {
+  bool was_frozen = false;
+  make_saved_change(config, [&] {
+    was_frozen = call_broadcaster(config, is_frozen_on);
+    call_broadcaster(config, [&](PeerClient& broadcaster) {
+      broadcaster.ask(PeerRequest::kFreeze, Bytes{is_frozen ? std::uint8_t{1} : std::uint8_t{0}},
+                      kCallTimeout);
+      if (!comes_true([&] { return is_frozen_on(broadcaster) == is_frozen; }, kCallTimeout))
+        throw PeerError("the change has not committed yet: run the command again");
+    });
+  });
+  return was_frozen;
 }
 
 LiveSeats live_seats(const settings::ServerConfig& config) {
@@ -253,7 +280,7 @@ LiveSeats live_seats(const settings::ServerConfig& config) {
 seats::SeatState change_seats(const settings::ServerConfig& config,
                               const std::function<void(const seats::SeatState&, seats::SeatChange&)>& fill) {
   seats::SeatState state;
-  make_saved_change(config, [&] { state = commit_seats(config, fill); });
+  make_change(config, [&] { state = commit_seats(config, fill); });
   return state;
 }
 

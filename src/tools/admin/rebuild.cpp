@@ -1,6 +1,7 @@
 #include "tools/admin/rebuild.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
 
@@ -8,15 +9,17 @@
 #include "base/os/scratch_folder.h"
 #include "base/record/drop_mark.h"
 #include "base/record/text.h"
+#include "base/record/time_spelling.h"
 #include "base/record/valued_fields.h"
 #include "server/store/key_walk.h"
 #include "server/store/store_builder.h"
 #include "terminal/runtime/translate.h"
 #include "terminal/valuation/pricing_rules.h"
 #include "tools/admin/backup.h"
+#include "tools/admin/certifier.h"
+#include "tools/admin/operator_calls.h"
 #include "tools/admin/seat_list.h"
 #include "tools/admin/server_changes.h"
-#include "tools/admin/settings_text.h"
 #include "tools/importer/saved_options.h"
 #include "tools/importer/source.h"
 
@@ -53,7 +56,7 @@ Schema successor_schema(const Schema& live, std::string_view json) {
   return schema;
 }
 
-/// Each value keeps its spelling.
+/// Each value keeps its spelling, and is read as if a publisher had written it.
 store::ChannelStores converted_store(const store::ChannelStores& live, const Schema& schema) {
   store::ChannelsBuilder builder(schema);
   store::walk_keys(live, {}, [&](std::string_view key, ChannelIndex channel, RecordId id) {
@@ -63,7 +66,8 @@ store::ChannelStores converted_store(const store::ChannelStores& live, const Sch
       const Field& to = schema.fields[field];
       try {
         if (from.type != to.type || from.scale != to.scale)
-          row[field] = parse_value(to, format_value(from, row[field]));
+          row[field] =
+              parse_published_value(schema, static_cast<FieldIndex>(field), format_value(from, row[field]));
       } catch (const InputError& error) {
         throw InputError(fmt::format("{} of {} does not fit: {}", to.name, in_quotes(key), error.what()));
       }
@@ -90,50 +94,108 @@ void check_loads(const loads::LoadState& loads, const Schema& schema) {
 }
 
 /// The running feed answers all that a rebuild from a file must ask the operator.
-OperatorsWord word_of_feed(const Memory& live, const std::filesystem::path& scratch) {
+void answer_for_operator(const Memory& live, const std::filesystem::path& scratch, OperatorsWord& word) {
   const seats::SeatState& seats = live.state.seats;
-  OperatorsWord word{.no_login = live.state.controls.publishers.is_open(),
-                     .lists_used_numbers = true,
-                     .channels_unchanged = true,
-                     .encrypted = seats.is_encrypting(),
-                     .clear_air = !seats.is_encrypting()};
   word.heard.lineage = live.lineage;
+  word.no_login = live.state.controls.publishers.is_open();
+  word.lists_used_numbers = word.channels_unchanged = true;
+  word.encrypted = seats.is_encrypting();
+  word.clear_air = !word.encrypted;
   if (seats.exists())
     os::write_file(word.seat_list = scratch / "seats.csv", as_bytes(seat_list_text(seats, live.channels)));
-  return word;
+}
+
+settings::RootKey root_of(const settings::ServerConfig& config, const std::filesystem::path& root_file) {
+  const settings::RootKey root = settings::read_root_key(root_file);
+  if (wire::public_key_of(root.seed) != config.root_key)
+    throw InputError(root_file.string() + " is the root key of another feed");
+  return root;
+}
+
+/// Throws InputError unless the authority beside the root key is the one that publishers trust.
+Certifier certifier_beside(const std::filesystem::path& root_file, const settings::TlsFiles& bundle) {
+  if (!has_authority_beside(root_file))
+    throw InputError(
+        "put authority.key and authority.pem beside root.key, or publishers would need new files");
+  Certifier certifier(absolute(root_file).parent_path());
+  certifier.follow(bundle);
+  return certifier;
+}
+
+void thaw_after_failure(const settings::ServerConfig& config) try {
+  set_frozen(config, false);
+} catch (const std::runtime_error& error) {
+  spdlog::warn("the feed may still be frozen, so run `kestrel rebuild --abandon`: {}", error.what());
+}
+
+/// `word` has only the root key, and the frozen servers give all the rest.
+Rebuilt write_successor(const std::filesystem::path& folder, const settings::ServerConfig& config,
+                        OperatorsWord word, std::string_view schema_json) {
+  checkpoint::Checkpoint live = live_state(config);
+  const Memory memory = memory_of(live);
+  if (!memory.state.controls.is_frozen) throw InputError("the rebuild has been abandoned meanwhile");
+  const Schema schema = successor_schema(live.store.schema(), schema_json);
+  check_loads(live.loads, schema);
+  const config::ServerList list = ServerChange(config).list();
+  checkpoint::Checkpoint next = successor_of(std::move(live), schema);
+  const std::size_t records = next.store.record_count();
+  const os::ScratchFolder scratch;
+  answer_for_operator(memory, scratch.path(), word);
+  std::map<std::string, OwnSettings> own = ask_own_settings(config, list);
+  settings::ServerConfig shared = config;
+  shared.servers = list.servers;
+  shared.servers_revision = list.revision;
+  shared.publishers = {};
+  NewFeed feed{.settings = std::move(shared),
+               .store = std::move(next.store),
+               .popularity_file = config.popularity_file,
+               .tls = config.tls.has_value(),
+               .predecessor = std::move(word),
+               .loads = std::move(next.loads),
+               .memories = {memory},
+               .state = sequencer::decode_server_state(next.server_state),
+               .own_settings = std::move(own)};
+  return {memory.version, records, create_feed(folder, std::move(feed)).lines};
 }
 
 }  // namespace
+
+checkpoint::Checkpoint successor_of(checkpoint::Checkpoint live, const Schema& schema) {
+  sequencer::ServerState state = sequencer::decode_server_state(live.server_state);
+  state.first_stamp.reset();
+  // The new bundles have the list of servers, and certificates from a new authority.
+  return {.feed = live.feed,
+          .store = converted_store(live.store, schema),
+          .server_state = sequencer::encode_server_state(state),
+          .loads = std::move(live.loads)};
+}
 
 Rebuilt rebuild_feed(const std::filesystem::path& folder, const std::filesystem::path& server_file,
                      const std::filesystem::path& root_file, std::string_view schema_json) {
   check_unused(folder);
   const settings::ServerConfig config = settings::load_server_config(server_file);
-  const settings::RootKey root = settings::read_root_key(root_file);
-  if (wire::public_key_of(root.seed) != config.root_key)
-    throw InputError(root_file.string() + " is the root key of another feed");
-  if (config.tls && !has_authority_beside(root_file))
-    throw InputError(
-        "put authority.key and authority.pem beside root.key, or publishers would need new files");
+  const OperatorsWord word{.root = root_of(config, root_file), .root_file = root_file};
+  if (config.tls) certifier_beside(root_file, *config.tls);
+  // What can be refused without the records does not hold up a publisher.
+  successor_schema(live_schema(config), schema_json);
+  ask_own_settings(config, ServerChange(config).list());
 
-  checkpoint::Checkpoint live = live_state(config);
-  const Schema schema = successor_schema(live.store.schema(), schema_json);
-  check_loads(live.loads, schema);
-  const Memory memory = memory_of(live);
-  const std::string text =
-      shared_part_with(without_publishers(std::string(as_text(os::read_file(server_file)))),
-                       ServerChange(config).list()) +
-      publishers_text(memory.state.controls.publishers, memory.state.silence);
-  NewFeed feed{text, settings::parse_feed_settings(text, server_file), converted_store(live.store, schema),
-               config.popularity_file, config.tls.has_value()};
-  const os::ScratchFolder scratch;
-  OperatorsWord& word = feed.predecessor.emplace(word_of_feed(memory, scratch.path()));
-  word.root = root;
-  word.root_file = root_file;
-  feed.loads = std::move(live.loads);
-  feed.witnesses = choose_witnesses(feed.settings, server_file, {});
-  feed.memories = {memory};
-  return {live.store.version(), live.store.record_count(), create_feed(folder, std::move(feed)).lines};
+  const bool was_frozen = set_frozen(config, true);
+  try {
+    return write_successor(folder, config, word, schema_json);
+  } catch (const std::exception&) {
+    if (!was_frozen) thaw_after_failure(config);
+    throw;
+  }
+}
+
+bool abandon_rebuild(const std::filesystem::path& server_file, const std::filesystem::path& root_file) {
+  const settings::ServerConfig config = settings::load_server_config(server_file);
+  root_of(config, root_file);
+  const auto certifier = config.tls ? std::optional(certifier_beside(root_file, *config.tls)) : std::nullopt;
+  const bool was_frozen = set_frozen(config, false);
+  if (certifier) certifier->save_renewal();  // The rebuild has noted its own servers' authority there.
+  return was_frozen;
 }
 
 }  // namespace kestrel::admin

@@ -11,9 +11,17 @@ struct Rebuilt {
   std::string lines;  ///< For the operator.
 };
 
-/// Fills an unused folder, as create_feed does. The schema may change scales, types, groups and rules, and
-/// append fields. Throws InputError for any other change, or a value that would not survive it.
+/// What a successor begins with, before its signing key and its seats' secrets are drawn: all of the feed's
+/// state but what tells one history or one set of servers from another. Throws InputError for a value that
+/// would not survive the schema.
+checkpoint::Checkpoint successor_of(checkpoint::Checkpoint live, const Schema& schema);
+
+/// Freezes the feed, and fills an unused folder, as create_feed does. The schema may change scales, types,
+/// groups and rules, and append fields. Throws InputError for any other change, and then leaves the feed as
+/// it was.
 Rebuilt rebuild_feed(const std::filesystem::path& folder, const std::filesystem::path& server_file,
                      const std::filesystem::path& root_file, std::string_view schema_json);
+/// Lets the feed go on as it is, and says whether a rebuild had frozen it.
+bool abandon_rebuild(const std::filesystem::path& server_file, const std::filesystem::path& root_file);
 
 }  // namespace kestrel::admin

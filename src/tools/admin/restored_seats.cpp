@@ -54,17 +54,18 @@ void require_sold_channels(const ChannelTable& restored, const ChannelTable& sol
       sold.names_of(undone)));
 }
 
-/// Unless `latest` is known to be so, the list must say which keys its channels had.
+/// Unless no change can have been lost, the list must say which keys its channels had.
 std::vector<seats::Grant> read_grants(const OperatorsWord& word, const ChannelTable& restored,
-                                      const ChannelTable& latest, Past past, bool knows_channels) {
+                                      const ChannelTable& latest, Past past) {
   const bool fits = undone_channels(restored, latest).empty();
   SeatList list =
       read_seat_list(csv::unpacked_file(word.seat_list), fits || past == Past::kRebuilt ? restored : latest);
   if (!has_limited_seat(list.grants)) return std::move(list.grants);
   require_sold_channels(restored, latest);
-  if (knows_channels) return std::move(list.grants);
   for (const ChannelTable& sold : list.layouts) require_sold_channels(restored, sold);
-  if (!list.layouts.empty() || word.channels_unchanged) return std::move(list.grants);
+  if (!list.layouts.empty() || word.channels_unchanged || past == Past::kWhole ||
+      past == Past::kOfAnotherFeed)
+    return std::move(list.grants);
   throw InputError(
       "keys may have moved to another channel since, and seats would read them again. Give a list with the "
       "column prefixes, as `kestrel seats list` printed it after the last move. To vouch that no channel "
@@ -129,7 +130,7 @@ std::string settle_seats(const settings::ServerConfig& config, const ChannelTabl
     const auto order =
         std::pair(each.lineage, each.version) <=> std::pair(restored.lineage, restored.version);
     if (each.state.seats.exists() && (each.is_live || std::is_gt(order) || !own.exists())) latest = &each;
-    is_remembered = is_remembered || (each.state.first_stamp && each.began_with(restored));
+    is_remembered = is_remembered || (each.state.first_stamp && each.is_last);
   }
   if (was_encrypted && word.clear_air)
     throw InputError("the feed has been encrypted, which cannot be undone: leave out --clear-air");
@@ -141,7 +142,8 @@ std::string settle_seats(const settings::ServerConfig& config, const ChannelTabl
     return {};
   }
 
-  const bool knows_all = std::ranges::any_of(memories, &Memory::is_live);
+  // Otherwise the running servers may be ones that a rebuild or a move had left behind.
+  const bool knows_all = past == Past::kWhole && std::ranges::any_of(memories, &Memory::is_live);
   seats::SeatChange change = new_seat_change(config);
   if (word.root && (word.root->has_seats || known.exists() || (!knows_all && !word.seat_list.empty())))
     change.master = seats_master(*word.root);
@@ -156,7 +158,7 @@ std::string settle_seats(const settings::ServerConfig& config, const ChannelTabl
     return "The air is clear, since nothing here knows of any seats.\n";
   }
   // A feed that was only prepared must not be encrypted by accident either, since that is for good.
-  const bool is_unknown = !was_encrypted && !latest->is_live && !word.encrypted && !word.clear_air;
+  const bool is_unknown = !was_encrypted && !knows_all && !word.encrypted && !word.clear_air;
   const std::string question =
       "add --encrypted if `kestrel seats encrypt` has ever been run, and --clear-air if the feed was only "
       "prepared";
@@ -167,8 +169,7 @@ std::string settle_seats(const settings::ServerConfig& config, const ChannelTabl
   }
   if (is_unknown) throw InputError("nothing here shows whether the air was encrypted: " + question);
   change.encrypts = was_encrypted || word.encrypted;
-  const bool knows_channels = knows_all || past == Past::kWhole || past == Past::kOfAnotherFeed;
-  change.grants = read_grants(word, channels, latest->channels, past, knows_channels);
+  change.grants = read_grants(word, channels, latest->channels, past);
   if (!is_remembered) require_used_numbers(word, change.grants);
   require_confirmed_returns(known, change.grants, word.confirmed_returns);
   own = seats::first_seat_state(change, os::wall_now(), known);

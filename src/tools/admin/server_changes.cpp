@@ -6,6 +6,7 @@
 #include "server/cluster/member_start.h"
 #include "server/engine/saving_rule.h"
 #include "server/peers/part_settings.h"
+#include "server/sequencer/controls.h"
 #include "server/status/server_reports.h"
 #include "tools/admin/patience.h"
 
@@ -95,6 +96,10 @@ std::string ServerChange::obstacle_to(const config::ServerList& next) const {
   const cluster::MemberStatuses statuses =
       cluster::SupervisorLinks(cluster_of(list_)).ask_all(cluster::kSilenceTimeout);
   const std::vector<status::Report> reports = status::gather_reports(config_, list_.servers);
+  if (std::ranges::any_of(reports, [](const status::Report& each) {
+        return each.value("frozen", false) && each.value("ready", false);
+      }))
+    throw InputError(std::string(sequencer::kFrozenForRebuild));
   cluster::ServerSet steady = cluster::steady_servers(list_, next, statuses);
   std::string troubles;
   std::size_t answering = 0;

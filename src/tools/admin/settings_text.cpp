@@ -240,18 +240,23 @@ std::string conduct_text(const publishers::Conduct& conduct) {
   return text;
 }
 
-std::string section_text(PublisherId id, const publishers::Publisher& publisher) {
+std::string section_text(PublisherId id, const publishers::PublisherTable& table) {
+  // A new member must be written here too, or a rebuild from a file would lose it.
+  const auto& [name, credentials, rights, silence_deadline, occasional, heirs] = table.rows.at(id);
   std::vector<std::string> hashes;
-  for (const publishers::CredentialHash& hash : publisher.credentials)
-    hashes.push_back(to_hex(as_text(hash)));
-  std::string text = fmt::format("\n[[publishers]]\nname = {}\n", toml_text(publisher.name));
+  for (const publishers::CredentialHash& hash : credentials) hashes.push_back(to_hex(as_text(hash)));
+  std::string text = fmt::format("\n[[publishers]]\nname = {}\n", toml_text(name));
   text += fmt::format("id = \"{:016x}\"\n{}\n", id, list_setting("credential_hashes", hashes));
-  for (const std::string& limit : scope_settings(publisher.rights)) text += limit + '\n';
-  if (!publisher.rights.may_list) text += "may_list = false\n";
-  if (publisher.occasional) text += "occasional = true\n";
-  if (publisher.silence_deadline)
-    text +=
-        fmt::format("silence_deadline_ms = {}\n", *publisher.silence_deadline / std::chrono::milliseconds(1));
+  for (const std::string& limit : scope_settings(rights)) text += limit + '\n';
+  if (!rights.may_list) text += "may_list = false\n";
+  if (occasional) text += "occasional = true\n";
+  if (silence_deadline)
+    text += fmt::format("silence_deadline_ms = {}\n", *silence_deadline / std::chrono::milliseconds(1));
+  std::vector<std::string> heirs_names;
+  for (const PublisherId heir : heirs) {
+    if (table.rows.contains(heir)) heirs_names.push_back(table.rows.at(heir).name);
+  }
+  if (!heirs_names.empty()) text += list_setting("heirs", heirs_names) + '\n';
   return text;
 }
 
@@ -310,7 +315,7 @@ std::string witnesses_text(const std::vector<settings::Witness>& witnesses) {
 std::string publishers_text(const publishers::PublisherTable& table, const publishers::Silence& silence) {
   std::string text;
   for (const auto& [id, publisher] : table.rows)
-    text += section_text(id, publisher) + conduct_text(silence.conduct_of(id));
+    text += section_text(id, table) + conduct_text(silence.conduct_of(id));
   std::vector<std::string> revoked;
   for (const publishers::Fingerprint credential : table.revoked)
     revoked.push_back(fmt::format("{:016x}", credential));
@@ -324,7 +329,7 @@ std::string feed_settings_text(const FeedOptions& options) {
          first_publishers_text(options.publishers, on_loopback);
 }
 
-std::string server_heading_text(const settings::ServerConfig& config) {
+std::string server_heading_text(const settings::ServerConfig& config, const std::string& more) {
   std::string text = fmt::format(
       "# One server of a feed. Relative paths are taken from this file's folder.\n"
       "format = {}\nname = \"{}\"\nfeed_id = \"{}\"\nroot_key = \"{}\"\n"
@@ -338,7 +343,12 @@ std::string server_heading_text(const settings::ServerConfig& config) {
                         toml_text(config.tls->authority.string()),
                         toml_text(config.tls->certificate.string()), toml_text(config.tls->key.string()));
   }
-  return text + "\n# The rest is the same on every server.\n\n";
+  return text + more + "\n# The rest is the same on every server.\n\n";
+}
+
+std::string listen_host_text(const settings::ServerConfig& config) {
+  return config.listen_host == config.self().host ? ""
+                                                  : "listen_host = " + toml_text(config.listen_host) + "\n";
 }
 
 std::string feed_channels_text(const ChannelTable& channels) {

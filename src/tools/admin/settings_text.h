@@ -22,7 +22,9 @@ struct FeedOptions {
 /// What all of a feed's servers share.
 std::string feed_settings_text(const FeedOptions& options);
 /// A server's own settings, to be followed by the feed's.
-std::string server_heading_text(const settings::ServerConfig& config);
+std::string server_heading_text(const settings::ServerConfig& config, const std::string& more = "");
+/// Empty if it listens at the host that the list of servers gives it.
+std::string listen_host_text(const settings::ServerConfig& config);
 /// `servers_revision` and the [[servers]].
 std::string server_list_text(const config::ServerList& list);
 /// What a server's settings share with the others', with that list in place of its own.
