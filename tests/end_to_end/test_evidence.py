@@ -23,6 +23,7 @@ from test_seats import seats, write_list
 CHANNELS = "--channel", "options=K01", "--channel", "futures=K02"
 NEAR, FAR, DESK = "127.0.0.1:9101", "127.0.0.1:9102", "127.0.0.1:9103"
 SITE_GROUP, OTHER_GROUP = "239.254.1.1:9104", "239.253.1.1:9106"
+FAR_HAS_OPTIONS = f'relays = [{{ address = "{FAR}", channels = "1" }}]'
 CHANNEL_BYTE, FLOW_BYTE = "@th,104,8", "@th,112,8"  # Of a packet of the air, as nft names them.
 
 
@@ -120,7 +121,7 @@ def test_the_air_passes_a_hop_that_drops_what_it_may_not_fragment(make_feed, tmp
 
 def test_a_relay_vouches_only_for_its_own_channels(make_feed, tmp_path):
     feed = make_feed(*CHANNELS, start=False)
-    set_air(feed, f'destinations = ["{NEAR}", "{FAR}"]')
+    set_air(feed, f'destinations = ["{NEAR}", "{FAR}"]', FAR_HAS_OPTIONS)
     to_site = "--to", SITE_GROUP, "--interface", "lo"
     with desk_on(SITE_GROUP, feed, tmp_path) as desk, relay(NEAR, *to_site, "--channels", "0,2"):
         with relay(FAR, *to_site, "--channels", "1"):
@@ -298,9 +299,9 @@ def test_no_write_is_acknowledged_once_the_only_witness_is_cut_off(make_feed, tm
         assert arrives(feed, desk)
 
 
-def write_much(feed, size=4000):
-    """Its report needs packets of the full size. Gives the name if it was acknowledged."""
-    name = secrets.token_hex(size)
+def write_much(feed):
+    """Its report is too large for seals, and fills whole rows. Gives the name if it was acknowledged."""
+    name = secrets.token_urlsafe(11_000)
     with contextlib.suppress(redis.RedisError):
         feed.servers[0].redis().hset("K0001", "name", name)
         return name
@@ -319,26 +320,14 @@ def test_a_witness_vouches_for_no_write_of_which_it_lacks_a_group(make_feed, tmp
         assert arrives(feed, desk)
 
 
-def test_a_relay_does_not_vouch_for_the_start_of_a_loss(make_feed, tmp_path):
-    """A report sometimes passes the filter. Its acknowledgement is then true."""
-
-    def shows(name):
-        status, answer = desk.call("/v1/read?key=K0001&field=name&timeout_ms=200")
-        return status == 200 and answer["records"][0]["values"]["name"] == name
-
-    def is_held_back():
-        if name := write_much(feed):
-            wait_until(lambda: shows(name), "the acknowledged write", deadline_s=10)
-        return name is None
-
+def test_a_relay_does_not_vouch_for_the_start_of_a_loss(make_feed):
     feed = make_feed(start=False)
     set_air(feed, f'destinations = ["{NEAR}"]')
-    with desk_on(SITE_GROUP, feed, tmp_path) as desk, relay(NEAR, "--to", SITE_GROUP, "--interface", "lo"):
+    with relay(NEAR, "--to", SITE_GROUP, "--interface", "lo"):
         feed.start()
-        first = wait_until(lambda: write_much(feed), "an acknowledgement")
-        wait_until(lambda: shows(first), "the first write")
+        wait_until(lambda: write_much(feed), "an acknowledgement")
         with dropping("udp dport 9101 ip length > 1400"):
-            wait_until(is_held_back, "a write that is not acknowledged")
+            assert write_much(feed) is None
 
 
 @pytest.mark.parametrize("way", ["to the only relay", "to one of two", "to a further relay"])
@@ -394,7 +383,7 @@ def test_a_filter_before_a_relay_that_drops_rows_and_sums_gets_no_write_acknowle
         feed.start()
         wait_until(lambda: write_much(feed), "an acknowledgement")
         with dropping(f"udp dport 9102 {FLOW_BYTE} 2-4"):
-            assert write_much(feed, 7000) is None
+            assert write_much(feed) is None
         wait_until(lambda: write_much(feed), "publishing to resume")
 
 
@@ -409,7 +398,7 @@ def test_a_start_of_all_waits_for_the_pages_only_after_an_outage(make_feed, tmp_
             if not relay_was_down:
                 feed.kill()
         if relay_was_down:
-            missed = server.status()["version"] + 60
+            missed = server.status()["version"] + 200
             wait_until(lambda: server.status()["heard"] > missed, "an outage")
             feed.kill()
         with relay(NEAR, "--to", SITE_GROUP, "--interface", "lo"):
@@ -417,9 +406,9 @@ def test_a_start_of_all_waits_for_the_pages_only_after_an_outage(make_feed, tmp_
             assert (server.status()["given_up"] > 0) == relay_was_down
 
 
-def test_a_relay_that_returns_after_repairs_window_waits_for_the_pages(make_feed, tmp_path):
+def test_a_relay_that_returns_too_late_for_a_replay_waits_for_the_pages(make_feed, tmp_path):
     feed = make_feed(start=False)
-    set_air(feed, f'destinations = ["{NEAR}", "{FAR}"]', "repair_window_s = 2")
+    set_air(feed, f'destinations = ["{NEAR}", "{FAR}"]')
     to_site = "--to", SITE_GROUP, "--interface", "lo"
     with desk_on(SITE_GROUP, feed, tmp_path) as desk, relay(FAR, "--to", OTHER_GROUP, "--interface", "lo"):
         with relay(NEAR, *to_site):
@@ -526,7 +515,7 @@ def test_no_write_is_acknowledged_that_is_lost_beyond_the_last_relay(make_feed, 
 
 def test_a_dead_relay_stops_only_its_own_channel_after_a_restart(make_feed):
     feed = make_feed(*CHANNELS, start=False)
-    set_air(feed, f'destinations = ["{NEAR}", "{FAR}"]')
+    set_air(feed, f'destinations = ["{NEAR}", "{FAR}"]', FAR_HAS_OPTIONS)
     with relay(NEAR, "--to", SITE_GROUP, "--interface", "lo"):
         with relay(FAR, "--to", OTHER_GROUP, "--interface", "lo", "--channels", "1"):
             feed.start()
@@ -534,3 +523,33 @@ def test_a_dead_relay_stops_only_its_own_channel_after_a_restart(make_feed):
         feed.servers[0].start()
         assert refuses(feed, f'add "{FAR}" to the list `optional`', "K0100")
         assert any(write(feed) or time.sleep(0.5) for _ in range(20)), "a channel that it never carried"
+
+
+def test_a_silent_relay_is_not_excused_from_a_channel_that_it_once_left_out(make_feed):
+    feed = make_feed(*CHANNELS, start=False)
+    set_air(
+        feed, f'destinations = ["{NEAR}", "{FAR}"]', 'relays = [{ address = "' + FAR + '", channels = "16" }]'
+    )
+    assert "such as" in kestrel("serve", feed.servers[0].config, check=False).stderr
+    set_air(feed, "relays = []")
+    with relay(NEAR, "--to", SITE_GROUP, "--interface", "lo"):
+        with relay(FAR, "--to", OTHER_GROUP, "--interface", "lo", "--channels", "1") as far:
+            wait_until(lambda: write(feed.start()), "an acknowledgement")
+            far.send_signal(signal.SIGSTOP)
+            try:
+                assert refuses(feed, "the relay does not answer", "K0200")
+            finally:
+                far.send_signal(signal.SIGCONT)
+
+
+def test_a_relay_that_restarts_is_sent_what_it_missed(make_feed, tmp_path):
+    feed = make_feed(start=False)
+    set_air(feed, f'destinations = ["{NEAR}", "{FAR}"]', "repair_window_s = 1")
+    server, to_site = feed.servers[0], ("--to", SITE_GROUP, "--interface", "lo")
+    with desk_on(SITE_GROUP, feed, tmp_path) as desk, relay(FAR, "--to", OTHER_GROUP, "--interface", "lo"):
+        with relay(NEAR, *to_site):
+            assert arrives(feed.start(), desk)
+        time.sleep(1.2)  # The first packets are then too old to be sent again.
+        with relay(NEAR, *to_site):
+            assert arrives(feed, desk)
+            assert server.status()["given_up"] == 0

@@ -23,7 +23,7 @@ constexpr std::size_t kMaxBatchDatagrams = 64;
 constexpr std::size_t kMaxBatchBytes = 65'000;
 
 constexpr int kSendBufferBytes = 4 * 1024 * 1024;
-constexpr std::size_t kMostReplyBytes = 512;
+constexpr std::size_t kMostReplyBytes = 1500;
 constexpr int kMostReplies = 512;
 constexpr Duration kBetweenChoices = std::chrono::milliseconds(100);
 

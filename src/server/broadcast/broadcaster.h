@@ -151,6 +151,10 @@ class Broadcaster {
   void share_link(const LinkShare& share);
   /// What its changes have taken in the log from that version on, as far back as it keeps their reports.
   [[nodiscard]] std::uint64_t logged_from(Version version) const;
+  /// The first version whose report it could send again.
+  [[nodiscard]] Version oldest_report() const;
+  /// While it is the sender, the last version of which nothing is still to be sent.
+  [[nodiscard]] std::optional<Version> last_sent() const;
   /// No report before that version will be replayed, so it keeps only those that repair may need.
   void replays_only_from(Version version, Instant now);
 

@@ -57,6 +57,8 @@ struct Observation {
   Version checkpointed = 0;     ///< Enough servers and sites could go on without the log up to here.
   std::string unsaved;          ///< If not empty, whom the latest versions have long been waiting for.
   Duration sender_lag{};        ///< Since the maker of packets last finished a turn.
+  ChannelSet wanting_replay;    ///< A destination has lost reports of these, and would now get them.
+  ChannelSet replaying;         ///< It is being sent those, which are no news to the monitors.
 };
 
 /// An entry that has been applied.

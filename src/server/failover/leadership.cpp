@@ -115,7 +115,8 @@ Effects Leadership::next_entry(const Observation& seen, Instant now) {
   } else if (too_busy_to_send_ && !effects.append->successor.empty()) {
     effects.warning = "this server is too busy to send its reports: handing over";
   } else if (replays.send_after != effects.send_after) {
-    effects.warning = "every monitor missed a report: sending it again";
+    effects.warning = seen.wanting_replay.empty() ? "every monitor missed a report: sending it again"
+                                                  : "a destination missed a report: sending it again";
     effects.send_after = replays.send_after;
   }
   return effects;
@@ -138,9 +139,11 @@ std::string Leadership::judge_channels(const Observation& seen, Instant now, Eff
   ChannelSet unheard;
   bool worth_a_try = now - began_ >= kDeadChannelPatience;
   for (const ChannelIndex channel : ChannelSet::first(links_.size())) {
+    if (seen.replaying.has(channel)) links_[channel].sending_from(now);
     const LinkHealth::Verdict verdict = links_[channel].judge(
         std::max(seen.report_interval, seen.slowest_interval), now, unwatched_for(seen));
-    if (verdict == kReplay) effects.send_after[channel] = seen.watermarks[channel].heard;
+    if (verdict == kReplay || seen.wanting_replay.has(channel))
+      effects.send_after[channel] = seen.watermarks[channel].heard;
     if (verdict < kLastTry) continue;
     if (verdict != kLastTry) waiting.add(channel);
     if (verdict == kStuck && uplinks_.air_is_lossy()) continue;

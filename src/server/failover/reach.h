@@ -44,7 +44,6 @@ struct Reach {
   ChannelSet partly_served;            ///< Some destination that must carry these does not.
   std::string objection;               ///< Why the witnesses let nothing be published, if they do.
   std::multimap<std::string, wire::FurtherRelays> further;  ///< The most that each relay is known to feed.
-  std::multimap<std::string, ChannelSet> left_out;          ///< By each relay, as far as is known.
 
   /// Whether another server's destination might make up for one at which this server fails.
   [[nodiscard]] bool lacks(const std::string& address) const {
@@ -76,22 +75,12 @@ inline void write_relays(Writer& out, const Reach& reach) {
     out.text(address);
     relays.write(out);
   }
-  out.varint(reach.left_out.size());
-  for (const auto& [address, channels] : reach.left_out) {
-    out.text(address);
-    out.varint(channels.bits());
-  }
 }
 
 inline void read_relays(Reader& in, Reach& reach) {
   for (auto left = in.bounded(in.remaining()); left > 0; --left) {
     const std::string address(in.text());
     reach.further.emplace(address, wire::FurtherRelays::read(in));
-  }
-  // The file of release 0.6.0 ends here.
-  for (auto left = in.done() ? 0 : in.bounded(in.remaining()); left > 0; --left) {
-    const std::string address(in.text());
-    reach.left_out.emplace(address, ChannelSet::from_bits(in.bounded<std::uint16_t>()));
   }
 }
 

@@ -35,6 +35,7 @@ FixedSettings fixed_settings_of(const ServerConfig& config) {
       {"air.dscp", std::to_string(air.dscp)},
       {"air.destinations", ""},
       {"air.unwatched", ""},
+      {"air.relays", ""},
       {"air.terminals_on_group", fmt::to_string(air.terminals_on_group)},
       {"air.uplink", std::to_string(static_cast<int>(air.uplink))},
       {"witnesses", ""},
@@ -48,6 +49,8 @@ FixedSettings fixed_settings_of(const ServerConfig& config) {
     settings["air.destinations"] += relay.to_string() + " ";
   for (const config::HostPort& address : air.unwatched)
     settings["air.unwatched"] += address.to_string() + " ";
+  for (const RelayChannels& relay : air.relays)
+    settings["air.relays"] += fmt::format("{} {} ", relay.address.to_string(), relay.channels.bits());
   for (const Witness& it : config.witnesses) {
     settings["witnesses"] += fmt::format(
         "{} {} {} {} {}\n", it.name, it.address.to_string(), it.behind ? it.behind->to_string() : "",

@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 #include <set>
+#include <sstream>
 
 #include "base/config/shared_settings.h"
 #include "base/os/udp_sender.h"
@@ -134,13 +136,30 @@ Uplink read_uplink(const config::SettingsTable& table) {
   return Uplink::kProbing;
 }
 
+RelayChannels read_relay(const config::SettingsTable& table, std::span<const config::HostPort> destinations) {
+  table.allow_only({"address", "channels"});
+  RelayChannels relay{table.address("address")};
+  if (std::ranges::count(destinations, relay.address) == 0)
+    table.refuse("address", "wanted one of the air's `destinations`, found " + relay.address.to_string());
+  std::istringstream numbers(table.text("channels") + ",");
+  for (std::string number; std::getline(numbers, number, ',');) {
+    const auto is_it = [&](ChannelIndex channel) { return std::to_string(channel) == number; };
+    const auto all = std::views::iota(ChannelIndex{0}, ChannelIndex{kMaxChannels});
+    const auto channel = std::ranges::find_if(all, is_it);
+    if (channel == all.end())
+      table.refuse("channels", R"(wanted the numbers of the relay's --channels, such as "0,2")");
+    relay.channels.add(*channel);
+  }
+  return relay;
+}
+
 AirConfig read_air(const config::SettingsTable& table) {
   table.allow_only({"group", "interface", "sources", "ttl", "dscp", "encapsulation_overhead", "destinations",
                     "terminals_on_group", "uplink", "monitor", "link_delay_ms", "rate_bits_per_s",
                     "max_packet_bytes", "terminal_cache_bytes", "design_loss", "design_burst_ms",
                     "price_period_s", "history_share", "hot_records", "hot_period_s", "hot_share",
                     "repair_window_s", "repair_share", "first_repair_speed", "other_repair_speed",
-                    "channel_step", "caps", "terminals", "unwatched", "optional",
+                    "channel_step", "caps", "terminals", "unwatched", "optional", "relays",
                     // The settings files of 0.2.0 may have these two, which have no effect.
                     "first_read_weight", "warm_up_s"});
   AirConfig air;
@@ -165,6 +184,8 @@ AirConfig read_air(const config::SettingsTable& table) {
     if (std::ranges::count(air.destinations, address) == 0)
       table.refuse("unwatched", "wanted some of the air's `destinations`, found " + address.to_string());
   }
+  for (const config::SettingsTable& relay : table.tables("relays"))
+    air.relays.push_back(read_relay(relay, air.destinations));
   air.optional = table.addresses("optional");
   for (const config::HostPort& address : air.optional) {
     if (std::ranges::count(air.destinations, address) == 0 &&

@@ -23,6 +23,12 @@ enum class Uplink : std::uint8_t {
   kNone,
 };
 
+/// While it does not answer, a relay is needed for these channels alone.
+struct RelayChannels {
+  config::HostPort address;
+  ChannelSet channels;
+};
+
 struct AirConfig {
   broadcast::AirSettings settings;        ///< `popular_keys` is left for the server to read from its file.
   std::optional<config::Line> multicast;  ///< The group to send to.
@@ -31,6 +37,7 @@ struct AirConfig {
   std::vector<config::HostPort> destinations;  ///< Unicast copies, for relays.
   std::vector<config::HostPort> unwatched;     ///< Those of them that count as working without evidence.
   std::vector<config::HostPort> optional;      ///< Those, or the group, without which publishing goes on.
+  std::vector<RelayChannels> relays;           ///< Any other is taken to carry them all.
   bool terminals_on_group = true;              ///< Otherwise only the monitors hear `multicast`.
   config::Line monitor;   ///< Where this server listens to the air. By default, `multicast`.
   Duration link_delay{};  ///< The least time from the sender to a monitor.

@@ -11,6 +11,7 @@ constexpr std::size_t kMostFlows = 4096;
 /// A flow that returns after longer than this, or further on, may be another sender's.
 constexpr Duration kLongestFlowPause = std::chrono::seconds(60);
 constexpr std::int32_t kLongestFlowStep = 1 << 16;
+constexpr Duration kLatestCopy = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -21,6 +22,9 @@ bool AirTally::count(std::uint32_t flow, std::uint32_t number, Instant arrival) 
   const auto [place, is_new] = flows_.try_emplace(flow);
   Flow& known = place->second;
   const auto step = static_cast<std::int32_t>(number - known.number);
+  // A packet that a relay was sent again may be far behind the rest.
+  if (!is_new && step <= -kMostOvertaken && step > -kLongestFlowStep && arrival - known.arrival < kLatestCopy)
+    return true;
   const bool goes_on = !is_new && step > -kMostOvertaken && step < kLongestFlowStep &&
                        arrival - known.arrival < kLongestFlowPause;
   if (goes_on && step <= 0 && known.came[-step]) return true;

@@ -59,7 +59,7 @@ std::optional<DestinationHealth::Error> Destination::send(std::span<const Bytes>
 
 void Destination::move_to(os::UdpAddress next, Instant now) {
   sender.redirect(parsed = next);
-  unrepeated = {};
+  owed = {};
   answer.reset();
   broken_at.fill(now);
   health.moved();
@@ -70,7 +70,10 @@ void Destination::count_air(ChannelIndex channel, std::span<const Bytes> datagra
   if (refused == 0 && !(ChannelSet::every() - health.answers().channels()).has(channel)) {
     for (const Bytes& datagram : datagrams) health.sent_bytes(datagram.size());
   }
-  if (now - std::exchange(last_aired, now) > kTakeoverTimeout) broken_at.fill(now);
+  // The queue drops the reports that have waited so long.
+  if (const Instant before = std::exchange(last_aired, now); now - before > kTakeoverTimeout) {
+    for (Instant& broken : broken_at) broken = std::max(broken, before);
+  }
   health.carried_air(datagrams.size() - refused, refused, now);
   const bool are_keys =
       std::ranges::all_of(datagrams, [](ByteView each) { return wire::channel_of(each) == kKeysChannel; });
@@ -80,8 +83,7 @@ void Destination::count_air(ChannelIndex channel, std::span<const Bytes> datagra
   // Keys may air seldom, so it takes a second refusal to show that the first has lasted.
   if (are_keys) loses_keys = now - since.value_or(now) >= kLastingFailure;
   const RelayAnswers& answers = health.answers();
-  const bool passes = answers.expected() ? answers.ever() && answers.channels().has(channel)
-                                         : !health.has_error(now) && !since;
+  const bool passes = answers.expected() ? answers.channels().has(channel) : !health.has_error(now) && !since;
   if (!are_keys && (!passes || lacks_keys())) broken_at[channel] = now;
 }
 
@@ -92,7 +94,7 @@ bool Destination::passes_on(ChannelIndex channel, Instant now) const {
 ChannelSet Destination::carried(Instant now) const {
   ChannelSet channels;
   for (const ChannelIndex channel : lacks_keys() || health.failing(now) ? ChannelSet() : health.channels()) {
-    if (now - refused_since[channel].value_or(now) < kLastingFailure && !unrepeated.drops(channel))
+    if (now - refused_since[channel].value_or(now) < kLastingFailure && !owed.drops(channel))
       channels.add(channel);
   }
   return channels - health.incomplete();
@@ -104,16 +106,20 @@ ChannelSet Destination::needed_for() const {
 
 Evidence Destination::evidence(Lineage lineage, const HeardVersions& heard, Instant now) const {
   Evidence evidence{.needed = needed_for()};
-  const ChannelSet carries = serves_terminals && !health.loses(now) ? carried(now) : ChannelSet();
+  const ChannelSet takes = serves_terminals ? carried(now) : ChannelSet();
+  const ChannelSet carries = health.loses(now) ? ChannelSet() : takes;
   for (const ChannelIndex channel : ChannelSet::every()) {
-    auto& [after, through] = evidence.channels[channel];
+    Evidence::Stretch& stretch = evidence.channels[channel];
     if (const std::optional<Version> witnessed = health.version_witnessed(lineage, channel)) {
-      through = carries.has(channel) ? *witnessed : 0;
+      stretch = {.through = carries.has(channel) ? *witnessed : 0, .is_witnessed = true};
       continue;
     }
-    after = heard.by(std::max(broken_at[channel], unrepeated.lost_until(channel)))[channel];
-    if (!carries.has(channel) || unrepeated.keeps_fading()) continue;
-    through = heard.by(health.answers().ever() ? unrepeated.vouched_until(channel) : last_aired)[channel];
+    stretch = health.answers().expected()
+                  ? owed.vouch(channel, heard, now)
+                  : Evidence::Stretch{.through = heard.by(last_aired)[channel], .flows = true};
+    stretch.lost_until = std::max(stretch.lost_until, broken_at[channel]);
+    stretch.flows = stretch.flows && takes.has(channel) && last_aired > stretch.lost_until;
+    if (!carries.has(channel)) stretch.through = 0;
   }
   return evidence;
 }
@@ -126,7 +132,7 @@ std::string Destination::reason(Instant now) const {
   const RelayAnswers& answers = health.answers();
   if (health.has_error(now)) return cause;
   if (answers.silent() && !answers.ever())
-    return "the relay does not answer. If it is older than 0.7.0, upgrade it. If nothing there can answer, "
+    return "the relay does not answer. If it is older than 0.8.0, upgrade it. If nothing there can answer, "
            "put a "
            "witness behind it, or list it in `unwatched` under [air]";
   if (answers.silent()) return "the relay does not answer";

@@ -7,7 +7,7 @@
 #include "server/uplink/deliveries.h"
 #include "server/uplink/destination_health.h"
 #include "server/uplink/moved_address.h"
-#include "server/uplink/unrepeated_air.h"
+#include "server/uplink/owed_air.h"
 
 namespace kestrel::uplink {
 
@@ -32,7 +32,7 @@ struct Destination {
   /// The channels on which nothing is acknowledged without it.
   [[nodiscard]] ChannelSet needed_for() const;
   [[nodiscard]] Evidence evidence(Lineage lineage, const HeardVersions& heard, Instant now) const;
-  [[nodiscard]] bool lacks_keys() const { return loses_keys || unrepeated.keys().are_dropped(); }
+  [[nodiscard]] bool lacks_keys() const { return loses_keys || owed.drops_keys(); }
   /// Why it fails, and where its name has led.
   [[nodiscard]] std::string explain(Instant now) const;
 
@@ -42,15 +42,14 @@ struct Destination {
   os::UdpSender sender;
   MovedAddress moved;
   DestinationHealth health;
-  UnrepeatedAir unrepeated;
+  OwedAir owed;
   std::optional<wire::RelayAnswer> answer;  ///< The latest since the last review.
   bool serves_terminals = true;
   bool is_optional = false;
   std::string cause;
   std::string unplugged;  ///< The name of its interface, while that has no carrier.
   Instant last_aired;
-  /// The last time at which a channel was sent and could not pass, or before which another server had the
-  /// air.
+  /// The last time at which a channel was sent and could not pass, or after which the sender paused.
   ByChannel<Instant> broken_at{};
   Instant last_bounce;
   Instant last_rested;  ///< For a refusal that came to this very sender.

@@ -76,9 +76,10 @@ ChannelSet DestinationHealth::witnessed_channels() const {
   return (has_no_other_evidence || read.empty() ? read : ChannelSet::every()) - witnesses_->doubted();
 }
 
-void DestinationHealth::answered(wire::RelayAnswer answer, Instant now, bool keeps_losing) {
+void DestinationHealth::answered(const wire::RelayAnswer& answer, Instant now, std::uint64_t named_bytes,
+                                 bool keeps_losing) {
   rests_until_ = {};
-  answers_.answered(answer, air_taken_, now, keeps_losing);
+  answers_.answered(answer, named_bytes, air_taken_, now, keeps_losing);
   if (error_ != Error::kRefused) last_error_.reset();
   if (!has_error(now)) doubted_until_ = {};
 }

@@ -23,9 +23,10 @@ class DestinationHealth {
   DestinationHealth() = default;
   /// One that `needs_evidence` carries only what its answers or its witnesses vouch for. Any that has
   /// witnesses carries nothing while none of them reads.
-  DestinationHealth(bool needs_evidence, std::optional<WitnessDoubt> witnesses)
+  DestinationHealth(bool needs_evidence, std::optional<WitnessDoubt> witnesses,
+                    ChannelSet declared = ChannelSet::every())
       : needs_evidence_(needs_evidence),
-        answers_(needs_evidence && !witnesses),
+        answers_(needs_evidence && !witnesses, declared),
         witnesses_(std::move(witnesses)) {}
 
   /// `rivals` is how many errors about other destinations may come before the next about this one.
@@ -44,9 +45,10 @@ class DestinationHealth {
   void review(const failover::Reach& all, Instant now);
   void sent_bytes(std::uint64_t bytes) { air_taken_ += bytes; }
   void compare_with_others(bool lossy, bool repeating) { answers_.compare_with_others(lossy, repeating); }
-  void remember(const auto& known) { answers_.remember(known); }
+  void remember(wire::FurtherRelays known) { answers_.remember(known); }
   /// An answer outdates every ICMP error.
-  void answered(wire::RelayAnswer answer, Instant now, bool keeps_losing = false);
+  void answered(const wire::RelayAnswer& answer, Instant now, std::uint64_t named_bytes = 0,
+                bool keeps_losing = false);
   /// An earlier probe has left this machine.
   void probe_left(Instant now);
   /// Call whenever the real air is sent, after failed() or accepted(). The counts are of datagrams.

@@ -19,11 +19,6 @@ bool names(std::span<const std::string> addresses, const Destination& destinatio
   return std::ranges::count(addresses, destination.address) > 0;
 }
 
-std::optional<std::uint16_t> key_of(ByteView datagram) {
-  if (!wire::is_enciphered(datagram)) return std::nullopt;
-  return Reader(datagram.last(sizeof(std::uint16_t))).fixed<std::uint16_t>();
-}
-
 /// A run is of one channel.
 void for_each_run(std::span<const Bytes> datagrams, const auto& visit) {
   const auto channel_of = [](ByteView datagram) { return wire::channel_of(datagram).value_or(kKeysChannel); };
@@ -39,8 +34,9 @@ void for_each_run(std::span<const Bytes> datagrams, const auto& visit) {
 
 }  // namespace
 
-Destinations::Destinations(std::vector<Destination> destinations, Warn warn)
+Destinations::Destinations(std::vector<Destination> destinations, Warn warn, OnRepeated on_repeated)
     : warn_(std::move(warn)),
+      on_repeated_(std::move(on_repeated)),
       destinations_(std::move(destinations)),
       turns_(destinations_.begin(), destinations_.end()),
       unplugged_(destinations_.size()),
@@ -91,36 +87,38 @@ void Destinations::rest_with(Destination& refused, bool is_news, Instant now) {
   }
 }
 
-void Destinations::air_to(Destination& destination, ChannelIndex channel, std::span<const Bytes> run,
+bool Destinations::air_to(Destination& destination, ChannelIndex channel, std::span<const Bytes> run,
                           Instant now) {
   const std::uint64_t failed_before = destination.sender.counters().failed;
   send_to(destination, run, now);
-  destination.count_air(channel, run, destination.sender.counters().failed - failed_before, now);
+  const std::uint64_t refused = destination.sender.counters().failed - failed_before;
+  destination.count_air(channel, run, refused, now);
+  return refused == 0 && !destination.health.has_error(now);
 }
 
 void Destinations::send_run(ChannelIndex channel, std::span<const Bytes> run, Instant now) {
   bool needs_no_answer = false;
-  std::vector<Destination*> relays;
+  bool has_left = true;
+  std::vector<std::pair<Destination*, bool>> relays;  // With whether each one's word counts.
   for (Destination& destination : in_turn()) {
-    if (destination.serves_terminals || needs_no_answer) air_to(destination, channel, run, now);
-    if (destination.health.answers().ever()) {
-      relays.push_back(&destination);
-    } else if (destination.passes_on(channel, now)) {
-      needs_no_answer = true;
+    const bool is_sent =
+        (destination.serves_terminals || needs_no_answer) && air_to(destination, channel, run, now);
+    const RelayAnswers& answers = destination.health.answers();
+    if (!answers.expected()) {
+      has_left = has_left && is_sent;
+      needs_no_answer = needs_no_answer || destination.passes_on(channel, now);
+    } else if (!answers.left_out().has(channel)) {
+      relays.emplace_back(&destination, on_repeated_ || destination.passes_on(channel, now));
     }
   }
   const bool is_withheld = !needs_no_answer && !destinations_.back().serves_terminals;
+  const std::size_t awaited = on_repeated_ ? (has_left ? relays.size() : 0) : (is_withheld ? 1 : 0);
   for (const Bytes& datagram : run) {
-    const auto copy = is_withheld ? std::make_shared<Bytes>(datagram) : nullptr;
-    for (Destination* relay : relays) {
-      // An answer may name any datagram, even of a channel that goes no further.
-      const bool counts = !relay->health.answers().left_out().has(channel);
-      relay->unrepeated.sent({wire::name_for_relays(datagram), counts ? datagram.size() : 0, now,
-                              relay->passes_on(channel, now) ? copy : nullptr,
-                              wire::channel_or_keys(datagram),
-                              counts ? wire::vital_kind_of(datagram) : wire::kNotVital,
-                              counts ? key_of(datagram) : std::nullopt});
-    }
+    const std::optional<wire::PacketName> name = wire::name_of(datagram);
+    if (name && on_repeated_ && has_left && relays.empty()) on_repeated_(*name);
+    if (!name || relays.empty()) continue;
+    const auto parcel = std::make_shared<Parcel>(Parcel{*name, datagram, awaited});
+    for (const auto& [relay, counts] : relays) relay->owed.sent(parcel, counts, now);
   }
 }
 
@@ -138,20 +136,40 @@ void Destinations::send_probe(const Bytes& probe, Instant now) {
 }
 
 void Destinations::take_answer(Destination& relay, Instant now) {
+  relay.owed.expire(now);
   const std::optional<wire::RelayAnswer> answer = wire::read_relay_answer(relay.sender.take_reply());
-  if (!answer) return;
+  if (!answer || !relay.owed.is_news(*answer)) return;
   relay.answer = answer;
-  for_each_run(relay.unrepeated.answered(*answer), [&](ChannelIndex channel, std::span<const Bytes> run) {
+  if (relay.health.answers().has_forgotten_a_relay(*answer)) return;
+  std::vector<Bytes> for_monitors;
+  for (const std::shared_ptr<Parcel>& parcel : relay.owed.answered(*answer, now))
+    on_repeated_ ? on_repeated_(parcel->name) : for_monitors.push_back(parcel->datagram);
+  for_each_run(for_monitors, [&](ChannelIndex channel, std::span<const Bytes> run) {
     air_to(destinations_.back(), channel, run, now);
   });
 }
 
 bool Destinations::take_answers(Instant now) {
-  const auto awaits_answer = [&](const Destination& each) { return each.unrepeated.awaits_answer(now); };
+  const auto awaits_answer = [&](const Destination& each) { return each.owed.awaits_answer(); };
   for (Destination& destination : destinations_) {
     if (awaits_answer(destination)) take_answer(destination, now);
   }
   return std::ranges::any_of(destinations_, awaits_answer);
+}
+
+std::size_t Destinations::send_again(std::size_t bytes, Instant now) {
+  std::size_t most = 0;
+  for (Destination& relay : destinations_) {
+    // One that loses too much would take the others' air in vain.
+    if (relay.health.answers().lossy(now)) continue;
+    const std::vector<Bytes> due = relay.owed.take_due(bytes, now);
+    if (due.empty()) continue;
+    send_to(relay, due, now);
+    std::size_t sent = 0;
+    for (const Bytes& datagram : due) sent += wire::air_bytes(datagram);
+    most = std::max(most, sent);
+  }
+  return most;
 }
 
 void Destinations::follow_name(Destination& failing, Instant now) {
@@ -168,30 +186,20 @@ void Destinations::review(const failover::Reach& all, Instant now) {
   const bool stranger_is_lossy = std::ranges::any_of(all.lossy, [&](const std::string& address) {
     return std::ranges::count(destinations_, address, &Destination::address) == 0;
   });
-  // The monitors then hear through another what one has lost in a fade, so that is not replayed.
-  const bool are_several = std::ranges::count(destinations_, true, &Destination::serves_terminals) > 1;
   for (Destination& destination : destinations_) {
     DestinationHealth& health = destination.health;
     const bool was_silent = health.answers().silent();
     const bool fails_others = stranger_is_lossy || names(all.lossy, destination);
-    if (fails_others && are_several) destination.unrepeated.expect_fades();
     health.compare_with_others(fails_others, names(all.repeating, destination));
     health.review(all, now);
     if (health.failing(now)) follow_name(destination, now);
     if (destination.parsed.is_multicast()) continue;
     take_answer(destination, now);
-    const bool keeps_losing =
-        destination.unrepeated.keeps_losing() || (are_several && destination.unrepeated.keeps_fading());
     if (const auto answer = std::exchange(destination.answer, std::nullopt))
-      health.answered(*answer, now, keeps_losing);
-    const auto remember = [&](const auto& by_address) {
-      for (const auto& [address, known] : by_address) {
-        if (address == destination.address) health.remember(known);
-      }
-    };
-    remember(all.further);
-    // Something else that does not answer may have taken the relay's place.
-    if (health.answers().expected()) remember(all.left_out);
+      health.answered(*answer, now, destination.owed.named_bytes(), destination.owed.keeps_losing());
+    for (const auto& [address, known] : all.further) {
+      if (address == destination.address) health.remember(known);
+    }
     if (names(all.resting, destination)) {
       if (!health.has_error(now)) destination.cause = "a router refuses another server on this host";
       health.failed(DestinationHealth::Error::kUnreachable, now);
@@ -242,8 +250,7 @@ void Destinations::watch_carriers(const std::stop_token& stop) {
 void Destinations::configure(std::span<const std::string> optional, double most_loss, Duration turn_of_keys) {
   for (Destination& destination : destinations_) {
     destination.is_optional = names(optional, destination);
-    destination.unrepeated.bear(most_loss);
-    destination.unrepeated.set_turn_of_keys(turn_of_keys);
+    destination.owed.configure({most_loss, turn_of_keys, true});
   }
 }
 
@@ -251,42 +258,6 @@ std::vector<Evidence> Destinations::evidence(Lineage lineage, const HeardVersion
   std::vector<Evidence> all;
   for (const Destination& each : destinations_) all.push_back(each.evidence(lineage, heard, now));
   return all;
-}
-
-Instant Destinations::unanswered_since() const {
-  Instant since = Instant::max();
-  for (const Destination& each : destinations_) since = std::min(since, each.unrepeated.unanswered_since());
-  return since;
-}
-
-Instant Destinations::lost_until() const {
-  Instant until;
-  for (const Destination& each : destinations_) until = std::max(until, each.unrepeated.lost_until());
-  return until;
-}
-
-bool Destinations::has_lost(ChannelIndex channel, Instant sent) const {
-  return std::ranges::any_of(destinations_, [&](const Destination& each) {
-    return each.unrepeated.drops(channel) || sent <= each.unrepeated.lost_until(channel);
-  });
-}
-
-Instant Destinations::keys_sure_until() const {
-  Instant until = Instant::max();
-  for (const Destination& each : destinations_) until = std::min(until, each.unrepeated.keys().sure_until());
-  return until;
-}
-
-bool Destinations::has_lost_keys(Instant sent) const {
-  return std::ranges::any_of(destinations_, [&](const Destination& each) {
-    return each.unrepeated.keys().are_dropped() || sent <= each.unrepeated.keys().lost_until();
-  });
-}
-
-double Destinations::ordinary_loss() const {
-  double loss = 0;
-  for (const Destination& each : destinations_) loss = std::max(loss, each.unrepeated.ordinary_loss());
-  return loss;
 }
 
 ChannelSet Destinations::carried_by_all(Instant now) const {
@@ -329,7 +300,7 @@ DestinationsStatus Destinations::status(Instant now) const {
       if (destination.serves_terminals) status.group_withheld = false;
     }
     // The monitors hear nothing meanwhile. Handovers would leave no server time to find the relay failing.
-    const bool is_awaited = destination.unrepeated.is_held_up(now);
+    const bool is_awaited = destination.owed.is_held_up(now);
     if (destination.serves_terminals && !destination.health.seems_down(now) && !is_awaited)
       status.reach.stranded = false;
     if (destination.serves_terminals)
@@ -340,8 +311,6 @@ DestinationsStatus Destinations::status(Instant now) const {
     if (destination.health.answers().was_lossy(now)) status.reach.lossy.push_back(destination.address);
     if (const wire::FurtherRelays further = destination.health.answers().further(); further.answered > 0)
       status.reach.further.emplace(destination.address, further);
-    if (destination.health.answers().knows_what_is_left_out())
-      status.reach.left_out.emplace(destination.address, destination.health.answers().left_out());
     if (destination.health.proven(now)) status.reach.proven.push_back(destination.address);
   }
   for (const Destination& destination : destinations_) {

@@ -21,8 +21,11 @@ struct DestinationsStatus {
 /// For one thread alone.
 class Destinations {
  public:
-  /// One that serves no terminals must come last.
-  Destinations(std::vector<Destination> destinations, Warn warn);
+  using OnRepeated = std::function<void(wire::PacketName)>;
+
+  /// One that serves no terminals must come last. A relay gives `on_repeated`, which is told of each packet
+  /// that all of them have taken, and that all the relays among them have named.
+  Destinations(std::vector<Destination> destinations, Warn warn, OnRepeated on_repeated = nullptr);
 
   /// A group that only the monitors hear gets just what went towards some terminal too. So no report counts
   /// as heard, and no batch is acknowledged, while no destination carries its channel. Where only relays do,
@@ -32,6 +35,8 @@ class Destinations {
   void send_probe(const Bytes& probe, Instant now);
   /// Takes the relays' answers. Call again soon if it gives true.
   bool take_answers(Instant now);
+  /// Sends each relay about so many bytes of what it has missed. Gives the most that any was sent.
+  std::size_t send_again(std::size_t bytes, Instant now);
   /// Call every kProbeInterval. `all` is what the servers say together. Its `resting`
   /// is of those alone that send from this one's address.
   void review(const failover::Reach& all, Instant now);
@@ -46,13 +51,6 @@ class Destinations {
   /// One for each, always in the same order.
   [[nodiscard]] std::vector<Evidence> evidence(Lineage lineage, const HeardVersions& heard,
                                                Instant now) const;
-  /// As UnrepeatedAir has these, for the worst of the relays among them.
-  [[nodiscard]] Instant unanswered_since() const;
-  [[nodiscard]] Instant lost_until() const;
-  [[nodiscard]] bool has_lost(ChannelIndex channel, Instant sent) const;
-  [[nodiscard]] Instant keys_sure_until() const;
-  [[nodiscard]] bool has_lost_keys(Instant sent) const;
-  [[nodiscard]] double ordinary_loss() const;
   /// By all that are meant to carry them, and by one at least.
   [[nodiscard]] ChannelSet carried_by_all(Instant now) const;
   [[nodiscard]] ChannelSet left_out_by_all() const;
@@ -65,7 +63,8 @@ class Destinations {
   /// destination that has gone longest without one comes first, and the monitors' group last.
   const Turns& in_turn();
   void send_run(ChannelIndex channel, std::span<const Bytes> run, Instant now);
-  void air_to(Destination& destination, ChannelIndex channel, std::span<const Bytes> run, Instant now);
+  /// Says whether it all left.
+  bool air_to(Destination& destination, ChannelIndex channel, std::span<const Bytes> run, Instant now);
   void follow_name(Destination& failing, Instant now);
   void take_answer(Destination& relay, Instant now);
   void send_to(Destination& destination, std::span<const Bytes> datagrams, Instant now);
@@ -76,6 +75,7 @@ class Destinations {
   void watch_carriers(const std::stop_token& stop);
 
   Warn warn_;
+  OnRepeated on_repeated_;
   std::vector<Destination> destinations_;
   Turns turns_;
   std::mutex mutex_;                    ///< Also held to change a destination's address.

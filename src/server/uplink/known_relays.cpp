@@ -15,7 +15,7 @@ failover::Reach read_known_relays(const std::filesystem::path& file) {
     const Bytes bytes = os::read_checked_file(file, kKnownRelaysFormat);
     Reader in(bytes);
     failover::Reach known;
-    failover::read_relays(in, known);
+    failover::read_relays(in, known);  // The file of release 0.7.0 goes on, with nothing of use.
     return known;
   } catch (const FormatError& error) {
     spdlog::warn("ignoring {}: {}", file.string(), error.what());
@@ -29,13 +29,9 @@ KnownRelays::KnownRelays(const std::filesystem::path& data_folder)
     : file_(data_folder / "further-relays"), at_start_(read_known_relays(file_)) {}
 
 void KnownRelays::save(const failover::Reach& latest, peers::FoldedLog& warnings) {
-  const auto update = [](auto& known, const auto& news) {
-    std::erase_if(known, [&](const auto& each) { return news.contains(each.first); });
-    known.insert(news.begin(), news.end());
-  };
   failover::Reach all = saved_;
-  update(all.further, latest.further);
-  update(all.left_out, latest.left_out);
+  std::erase_if(all.further, [&](const auto& each) { return latest.further.contains(each.first); });
+  all.further.insert(latest.further.begin(), latest.further.end());
   if (all == saved_) return;
   Bytes bytes;
   Writer out(bytes);

@@ -1,4 +1,4 @@
-// Keeps on disk how many further relays each relay is known to feed, and which channels it leaves out.
+// Keeps on disk how many further relays each relay is known to feed.
 #pragma once
 
 #include <filesystem>

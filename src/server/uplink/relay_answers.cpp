@@ -16,11 +16,10 @@ constexpr int kMostUnansweredInProof = 3;
 
 }  // namespace
 
-void RelayAnswers::answered(wire::RelayAnswer answer, std::uint64_t sent, Instant now, bool keeps_losing) {
-  const std::uint64_t repeated = answer.repeated;
+void RelayAnswers::answered(const wire::RelayAnswer& answer, std::uint64_t repeated, std::uint64_t sent,
+                            Instant now, bool keeps_losing) {
   ever_ = true;
-  left_out_ = answer.left_out;
-  const bool has_restarted = repeated < std::exchange(last_, answer).repeated;
+  const bool has_restarted = answer.start != std::exchange(last_, answer).start;
   remember(std::exchange(further_, answer.further));
   if (silent() || has_restarted) compared_.reset();
   if (std::exchange(unanswered_, 0) > kMostUnansweredInProof || !steady_since_ || channels().empty())

@@ -14,16 +14,20 @@ inline constexpr Duration kUntilOthersSuspect = std::chrono::milliseconds(800);
 class RelayAnswers {
  public:
   /// If answers are `demanded`, nothing else watches the destination. It is then suspect from the start.
-  explicit RelayAnswers(bool demanded = false) : demanded_(demanded) {}
+  /// The settings have `declared` the channels that it carries.
+  explicit RelayAnswers(bool demanded = false, ChannelSet declared = ChannelSet::every())
+      : demanded_(demanded), declared_(declared) {}
 
   /// Call at each review. Silence is counted in reviews, so that a pause of this server is none.
   void review() {
     unanswered_ = expected() ? std::min(unanswered_ + 1, kMostUnanswered) : 0;
     if (silent()) steady_since_.reset();
   }
-  /// This server has `sent` it so many bytes of the channels that it repeats. Those counts can only show that
-  /// most is lost, since some is always on its way. `keeps_losing` is UnrepeatedAir's finer verdict.
-  void answered(wire::RelayAnswer answer, std::uint64_t sent, Instant now, bool keeps_losing = false);
+  /// This server has `sent` it so many bytes of the channels that it repeats, of which it has named those
+  /// `repeated`. That can only show that most is lost, since some is always on its way. `keeps_losing` is
+  /// OwedAir's finer verdict.
+  void answered(const wire::RelayAnswer& answer, std::uint64_t repeated, std::uint64_t sent, Instant now,
+                bool keeps_losing = false);
   /// Call whenever the air is sent. A relay that gets none of it does not answer at all.
   void carried_air(Instant now);
 
@@ -33,18 +37,19 @@ class RelayAnswers {
   [[nodiscard]] ChannelSet channels() const {
     return has_forgotten_a_relay() ? ChannelSet() : last_.channels;
   }
-  [[nodiscard]] ChannelSet left_out() const { return left_out_.value_or(ChannelSet()); }
-  [[nodiscard]] bool knows_what_is_left_out() const { return left_out_.has_value(); }
+  /// A silent relay may have been started with other channels, so its last word excuses it from none.
+  [[nodiscard]] ChannelSet left_out() const {
+    return ever_ && !silent() ? last_.left_out : ChannelSet::every() - declared_;
+  }
   [[nodiscard]] wire::FurtherRelays further() const { return further_; }
   /// It has restarted, and takes a further relay that is silent for something that cannot answer.
-  [[nodiscard]] bool has_forgotten_a_relay() const { return last_.further.answered < further_.answered; }
+  [[nodiscard]] bool has_forgotten_a_relay() const { return has_forgotten_a_relay(last_); }
+  [[nodiscard]] bool has_forgotten_a_relay(const wire::RelayAnswer& answer) const {
+    return answer.further.outputs == further_.outputs && answer.further.answered < further_.answered;
+  }
   /// Takes what it has said before, to this server or another.
   void remember(wire::FurtherRelays known) {
     if (known.outputs == further_.outputs) further_.answered = std::max(further_.answered, known.answered);
-  }
-  /// Likewise until it answers. Its channels may have changed, so it is needed for all that it ever carried.
-  void remember(ChannelSet left_out) {
-    if (!ever_) left_out_ = left_out_.value_or(left_out) & left_out;
   }
   [[nodiscard]] bool silent() const { return unanswered_ == kMostUnanswered; }
   /// It has lately repeated too little of what was sent.
@@ -75,10 +80,10 @@ class RelayAnswers {
   };
 
   bool demanded_;
+  ChannelSet declared_;
   bool ever_ = false;
   wire::RelayAnswer last_;
   wire::FurtherRelays further_;
-  std::optional<ChannelSet> left_out_;
   int unanswered_ = 0;
   std::optional<Instant> steady_since_;
   std::optional<Counts> compared_;

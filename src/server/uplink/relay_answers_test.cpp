@@ -13,7 +13,7 @@ class ARelay : public testing::Test {
   void repeat_for(Duration span, unsigned packets) {
     for (const Instant end = now + span; now < end;) {
       answers.review();
-      answers.answered({repeated += packets}, sent += 10, now += 100ms);
+      answers.answered({.start = start}, repeated += packets, sent += 10, now += 100ms);
     }
   }
   void hear_nothing_for(Duration span) {
@@ -21,6 +21,7 @@ class ARelay : public testing::Test {
   }
 
   Instant now{1h};
+  std::uint64_t start = 0;
   std::uint64_t repeated = 0;
   std::uint64_t sent = 0;
   RelayAnswers answers;
@@ -83,7 +84,7 @@ TEST_F(ARelay, StaysSuspectHoweverLongAgoItWasLossy) {
 TEST_F(ARelay, IsCountedThoughItsChannelIsOftenIdle) {
   for (int step = 0; step < 30; ++step) {
     sent += step % 3 == 0 ? 10 : 0;
-    answers.answered({sent}, sent, now += 100ms);
+    answers.answered({}, sent, sent, now += 100ms);
   }
   EXPECT_TRUE(answers.repeats_air());
 }
@@ -108,41 +109,42 @@ TEST_F(ARelay, IsLossyThoughItAnswersOnlyNowAndThen) {
 
 TEST_F(ARelay, IsNotLossyForHavingRestarted) {
   repeat_for(11s, 10);
-  repeated = 0;
+  ++start;
+  sent += 200;
   for (int step = 0; step < 50; ++step, repeat_for(100ms, 10)) ASSERT_FALSE(answers.lossy(now));
 }
 
 TEST_F(ARelay, IsNotLossyForHavingRestartedInItsFirstSeconds) {
   repeat_for(1600ms, 10);
-  repeated = 0;
+  ++start;
+  sent += 200;
   for (int step = 0; step < 50; ++step, repeat_for(100ms, 10)) ASSERT_FALSE(answers.was_lossy(now));
 }
 
 TEST_F(ARelay, CarriesNothingAfterARestartUntilItsFurtherRelaysHaveAnswered) {
-  answers.answered({.further = {7, 2}}, 0, now);
-  answers.answered({.further = {7, 1}}, 0, now + 1h);
+  answers.answered({.further = {7, 2}}, 0, 0, now);
+  answers.answered({.further = {7, 1}}, 0, 0, now + 1h);
   EXPECT_TRUE(answers.channels().empty());
   RelayAnswers of_a_new_server;
-  of_a_new_server.answered({.further = {7, 1}}, 0, now + 1h);
+  of_a_new_server.answered({.further = {7, 1}}, 0, 0, now + 1h);
   of_a_new_server.remember(answers.further());
   EXPECT_TRUE(of_a_new_server.channels().empty());
-  answers.answered({.further = {7, 2}}, 0, now + 1h);
+  answers.answered({.further = {7, 2}}, 0, 0, now + 1h);
   EXPECT_FALSE(answers.channels().empty());
 }
 
-TEST_F(ARelay, ThatHasYetToAnswerIsNeededForEveryChannelThatAnyServerKnowsItToHaveCarried) {
+TEST_F(ARelay, IsExcusedFromAChannelOnlyByAPresentAnswerOrTheSettings) {
   EXPECT_TRUE(answers.left_out().empty());
-  answers.remember(ChannelSet::from_bits(0b011));
-  answers.remember(ChannelSet::from_bits(0b110));
-  EXPECT_EQ(answers.left_out(), ChannelSet::from_bits(0b010));
-  answers.answered({.left_out = ChannelSet::from_bits(0b100)}, 0, now);
-  answers.remember(ChannelSet::from_bits(0b011));
-  EXPECT_EQ(answers.left_out(), ChannelSet::from_bits(0b100));
+  answers.answered({.left_out = ChannelSet::only(2)}, 0, 0, now);
+  EXPECT_EQ(answers.left_out(), ChannelSet::only(2));
+  hear_nothing_for(2s);
+  EXPECT_TRUE(answers.left_out().empty());
+  EXPECT_EQ(RelayAnswers(true, ChannelSet::only(2)).left_out(), ChannelSet::every() - ChannelSet::only(2));
 }
 
 TEST_F(ARelay, WithOtherOutputsNeedsNoAnswerFromTheOldOnes) {
-  answers.answered({.further = {7, 2}}, 0, now);
-  answers.answered({.further = {8, 0}}, 0, now);
+  answers.answered({.further = {7, 2}}, 0, 0, now);
+  answers.answered({.further = {8, 0}}, 0, 0, now);
   answers.remember(wire::FurtherRelays{7, 2});
   EXPECT_FALSE(answers.channels().empty());
 }

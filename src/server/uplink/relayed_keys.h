@@ -7,47 +7,43 @@
 #include <map>
 #include <optional>
 
-#include "server/uplink/doubted_air.h"
+#include "base/record/basics.h"
+#include "base/record/channel_set.h"
 
 namespace kestrel::uplink {
 
+/// Every time is one at which a packet was sent.
 class RelayedKeys {
  public:
-  /// By the channel that their seals bear.
-  using Stretches = std::map<ChannelIndex, DoubtedAir::Stretch>;
-
-  /// How long the keys must flow for every seat to learn one.
-  void set_turn(Duration turn) { turn_ = turn; }
-  /// Call for each enciphered datagram, with the end of its key's name.
+  /// Call for each enciphered packet, with the end of its key's name.
   void sent_under(std::uint16_t key, Instant time);
-  /// Call when this sender begins or resumes. It cannot tell what became of another's keys.
-  void start_afresh();
-  /// As DoubtedAir's.
-  void add(Stretches stretches, const DoubtedAir::Answered& link, std::vector<Bytes>& repeated);
-  /// Call for an outage that the answers have not spoken of.
-  void lose_all();
+  /// These two are for a seal of keys. `others_passed` tells a filter from an outage.
+  void named(ChannelIndex carrier, Instant time);
+  void lost(ChannelIndex carrier, Instant time, bool others_passed);
+  /// No seal of keys from before `sure` is owed. They must flow for a `turn`, for every seat to learn one.
+  void review(Instant sure, Duration turn);
 
   /// What was sent up to then is under a key that has been delivered.
   [[nodiscard]] Instant readable_until() const { return unreadable_after_.value_or(Instant::max()); }
-  /// These three are as DoubtedAir's, for the worst carrier.
-  [[nodiscard]] Instant sure_until() const;
-  [[nodiscard]] Instant lost_until() const;
+  /// The air is under a new key, and no keys are known to pass.
+  [[nodiscard]] bool are_unproven() const { return unreadable_after_ && !flows_since_; }
+  /// Up to then, air was sent under a key that the relay may have lost.
+  [[nodiscard]] Instant spoilt_until() const { return spoilt_until_; }
   [[nodiscard]] bool are_dropped() const;
 
  private:
-  struct Carrier {
-    DoubtedAir air;
-    Instant last_sent;
-    std::optional<Instant> flows_since;
+  struct Loss {
+    Instant time;
+    bool is_filtered = false;
   };
 
-  [[nodiscard]] bool has_had_turn(const Carrier& carrier, Instant now) const;
-
-  std::map<ChannelIndex, Carrier> carriers_;
-  Duration turn_{};
+  std::map<ChannelIndex, Loss> losses_;  ///< Of the carriers on which no later seal has been named.
+  bool has_lost_ = false;                ///< With no whole turn since.
+  std::optional<Instant> flows_since_;
   std::optional<std::uint16_t> key_;
   Instant changed_;
   std::optional<Instant> unreadable_after_;
+  Instant spoilt_until_;
 };
 
 }  // namespace kestrel::uplink

@@ -11,8 +11,9 @@
 namespace kestrel::uplink {
 namespace {
 
-/// Beyond the loss that FEC is sized for, repair keeps terminals well within the on-air deadline.
+/// Beyond the loss that FEC is sized for, terminals still get their pages. A relay that loses more fails.
 constexpr double kRepairableLoss = 0.14;
+constexpr Duration kBetweenLooks = wire::kRelayAnswerInterval / 8;
 
 std::vector<Destination> destinations_of(const settings::ServerConfig& config) {
   const settings::AirConfig& air = config.air;
@@ -28,7 +29,10 @@ std::vector<Destination> destinations_of(const settings::ServerConfig& config) {
     std::optional<WitnessDoubt> witnesses;
     if (std::ranges::count(config.witnesses, std::optional(address), &settings::Witness::behind) > 0)
       witnesses.emplace(address.to_string());
-    destinations.emplace_back(address.to_string(), sending, DestinationHealth(needs_evidence, witnesses));
+    const auto relay = std::ranges::find(air.relays, address, &settings::RelayChannels::address);
+    const ChannelSet declared = relay != air.relays.end() ? relay->channels : ChannelSet::every();
+    destinations.emplace_back(address.to_string(), sending,
+                              DestinationHealth(needs_evidence, witnesses, declared));
   }
   if (air.multicast)
     destinations.emplace_back(air.multicast->address.to_string(), sending).serves_terminals =
@@ -53,7 +57,6 @@ failover::Reach pooled_reach(const settings::ServerConfig& config, std::span<con
     append(all.witnessed, peer.reach.witnessed);
     append(all.reports, peer.reach.reports);
     all.further.insert(peer.reach.further.begin(), peer.reach.further.end());
-    all.left_out.insert(peer.reach.left_out.begin(), peer.reach.left_out.end());
     if (peer.reach.resting.empty()) continue;
     for (const settings::ServerAddress& server : config.current_servers()) {
       if (server.name == peer.name && server.host == config.self().host)
@@ -99,11 +102,11 @@ void SendingThread::run(const std::stop_token& stop) {
     destinations_.send(datagrams, os::local_now());
     sent = true;
   };
-  constexpr Duration kBetweenLooks = wire::kRelayAnswerInterval / 8;
   for (Instant review_due, look_due; !stop.stop_requested();) {
     Duration idle = transmitter_.send_packets(send);
     const Instant now = os::local_now();
     if (destinations_.take_answers(now)) idle = std::min(idle, kBetweenLooks);
+    send_again(now);
     if (const std::optional<Bytes> probe = uplinks_.take_probe(now)) destinations_.send_probe(*probe, now);
     if (now >= review_due) {
       review(std::exchange(sent, false), now);
@@ -119,6 +122,17 @@ void SendingThread::run(const std::stop_token& stop) {
     }
     transmitter_.sending_wakeup().wait(stop, std::min({idle, review_due - now, uplinks_.next_probe() - now}));
   }
+}
+
+// New reports keep half of the link, and the two together keep to its rate.
+void SendingThread::send_again(Instant now) {
+  if (now < next_resending_) return;
+  const double share = static_cast<double>(transmitter_.rate_bits_per_second()) / 8 / 2;
+  const std::size_t bytes =
+      destinations_.send_again(static_cast<std::size_t>(share * seconds(kBetweenLooks)), now);
+  if (bytes == 0) return;
+  transmitter_.leave_room(bytes);
+  next_resending_ = now + from_seconds(static_cast<double>(bytes) / share);
 }
 
 void SendingThread::review(bool sending, Instant now) {

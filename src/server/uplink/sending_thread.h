@@ -35,6 +35,7 @@ class SendingThread {
 
  private:
   void run(const std::stop_token& stop);
+  void send_again(Instant now);
   /// Probes while this server is not sending, and brings status() up to date.
   void review(bool sending, Instant now);
 
@@ -46,6 +47,7 @@ class SendingThread {
   KnownRelays known_relays_;
   WitnessDoubt whole_feed_{""};
   Destinations destinations_;
+  Instant next_resending_;
   mutable std::mutex mutex_;
   std::vector<std::string> optional_;
   double design_loss_;

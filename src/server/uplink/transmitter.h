@@ -10,7 +10,6 @@
 #include "base/os/waits.h"
 #include "server/broadcast/multiplex.h"
 #include "server/uplink/commit_gate.h"
-#include "server/uplink/deliveries.h"
 #include "server/uplink/send_queue.h"
 #include "server/uplink/version_gap.h"
 
@@ -101,8 +100,12 @@ class Transmitter {
   /// The most bits a second that one channel may have.
   [[nodiscard]] std::uint64_t cap(ChannelIndex channel) const { return caps_[channel]; }
   [[nodiscard]] Duration report_interval() const { return report_interval_; }
-  /// Under the present load. It never waits for the Multiplex.
-  [[nodiscard]] ByChannel<RepairReach> repair_reach() const;
+  /// As Deliveries::owed_after. These three never wait.
+  void owe_after(const ByChannel<std::optional<Version>>& versions);
+  /// It is sending such reports again, and has yet to come to any that the monitors lack.
+  [[nodiscard]] ChannelSet replaying() const { return replaying_; }
+  /// No earlier ones can be sent again.
+  [[nodiscard]] ByChannel<Version> oldest_reports() const;
   /// As KeyPlan::turn_of_any_key, for whoever judges the destinations.
   void set_turn_of_keys(Duration turn) { turn_of_keys_ = turn; }
   [[nodiscard]] Duration turn_of_keys() const { return turn_of_keys_; }
@@ -115,6 +118,7 @@ class Transmitter {
   bool poll(broadcast::Multiplex& multiplex, Duration ahead);
   /// Gives the Multiplex what is in the tray, and leaves word of its progress there.
   void exchange_news(broadcast::Multiplex& multiplex);
+  void pass_on_heard(broadcast::Broadcaster& broadcaster, ChannelIndex channel);
   /// with_multiplex(), whatever the gate says.
   void lock_multiplex(const std::function<void(broadcast::Multiplex&)>& action);
   /// As Threading::with_store, or with `ahead` as Threading::beside_store.
@@ -134,6 +138,9 @@ class Transmitter {
   std::atomic<Duration> report_interval_{};
   std::atomic<Duration> slowest_interval_{};
   std::atomic<Duration> turn_of_keys_{};
+  ByChannel<std::atomic<Version>> first_owed_{};  ///< Or zero.
+  ByChannel<std::atomic<Version>> oldest_reports_{};
+  std::atomic<ChannelSet> replaying_;
 
   mutable std::mutex key_mutex_;
   wire::SigningKey key_;
@@ -171,7 +178,6 @@ class Transmitter {
 
   mutable std::mutex queue_mutex_;
   SendQueue queue_;
-  ByChannel<RepairReach> repair_reach_;
 
   struct Overheard {
     wire::BlockLabel label;

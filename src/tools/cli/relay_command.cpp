@@ -50,7 +50,7 @@ void repeat_until_stopped(ChannelSockets& receiver, relay::RelayQueue& queue, re
     const Instant now = os::local_now();
     outputs.send(queue.take(now), now);
     if (now >= next_answer) {
-      receiver.first().reply(wire::write_relay_answer(outputs.answer(now)));
+      receiver.first().reply(outputs.answer(now));
       next_answer = now + wire::kRelayAnswerInterval;
     }
     if (const std::string losses = describe_losses(receiver, queue, outputs);
