@@ -38,7 +38,7 @@ An installer of 0.7.0 that has heard a future time takes only a later one, and i
 | A second folder of the daemon's user | The release on trial could write there too. |
 | Landlock around the trial | It only allows, so it must list all else. It would also outlast a trial that passes. |
 | The launcher hands the copy to the installer | The installer would have to listen while its restart command blocks. |
-| **The installer reads the files** | **Chosen.** It could already read the folder. It takes only what the folder's owner owns, and gives that user one file to read, for which its unit gains `CAP_CHOWN`. |
+| **The installer reads the files** | **Chosen.** It could already read the folder. It takes only what the daemon's user owns, and gives that user one file to read, for which its unit gains `CAP_CHOWN`. |
 
 The daemon cannot delete that copy, so it notes which one it has mended from. Otherwise each start would revive what users had deleted since.
 

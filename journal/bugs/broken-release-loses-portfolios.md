@@ -6,7 +6,7 @@
 
 **Cause.** The daemon's user made the copy, inside the state folder, and of that folder alone.
 
-**Fix.** The installer makes it, beside the releases, and the daemon tells it where its own user's files are. It takes only files of the state folder's owner, so no link leads root to a secret.
+**Fix.** The installer makes it, beside the releases, and the daemon tells it where its own user's files are. It takes only that user's files, so no link leads root to a secret.
 A trial in which a saved file vanishes does not pass.
 
 **Left.** The installer is that of the package, so a site keeps the old behaviour until its package is upgraded by hand. Where the installer and the daemon are one user, the copy is outside the state folder, but that user could still delete it.

@@ -77,6 +77,22 @@ def test_a_running_sender_takes_up_a_new_signing(make_feed, tmp_path):
         wait_until(lambda: has("two"), "the second file")
 
 
+def test_a_manifest_that_comes_before_its_file_does_not_end_the_sender(make_feed, tmp_path):
+    feed, file, later = make_feed(), tmp_path / "rates.csv", tmp_path / "later/rates.csv"
+    later.parent.mkdir()
+    for path, text in (file, "one"), (later, "two"):
+        path.write_text(text)
+        kestrel("files", "sign", path, "--root", feed.folder / "root.key")
+    log, config = tmp_path / "sender.log", feed.servers[0].config
+    sender = programs.running(programs.KESTREL, "files", "send", file, "--config", config, log=log)
+    with Daemon(feed, tmp_path / "state") as daemon, sender:
+        first = wait_until(lambda: file_at(daemon, file.name))["sha256"]
+        (tmp_path / "later/rates.csv.manifest").rename(tmp_path / "rates.csv.manifest")
+        wait_until(lambda: "The earlier signing stays on air" in log.read_text(), "the sender's warning")
+        later.rename(file)
+        wait_until(lambda: file_at(daemon, file.name).get("sha256", first) != first, "the second file")
+
+
 def test_a_fast_clock_signs_nothing_that_airs(make_feed, tmp_path):
     feed, file = make_feed(), tmp_path / "rates.csv"
     file.write_text("one")

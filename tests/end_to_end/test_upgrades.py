@@ -102,8 +102,12 @@ class Site(Daemon):
 def test_a_lossy_site_ends_on_the_later_release_and_goes_back_from_a_broken_one(make_feed, tmp_path):
     feed = make_feed(rate=8_000_000)
     signing = ["--root", feed.folder / "root.key", "--release"]
-    good = package(tmp_path, later_release(1))
     state = tmp_path / "state"
+    # The package of 0.7.0 keeps its copy there, and leaves it to the release on trial.
+    inner = f"mkdir -p {state}/before-trial; printf {later_release(1)} >{state}/before-trial/release"
+    good = package(
+        tmp_path, later_release(1), f'test -z "$KESTREL_ON_TRIAL" || {{ {inner}; }}; exec "$program" "$@"'
+    )
     broken = package(
         tmp_path, later_release(2), f"rm -rf {state}/layouts; truncate -s 9 {state}/*.floor; exit 1"
     )
@@ -118,7 +122,8 @@ def test_a_lossy_site_ends_on_the_later_release_and_goes_back_from_a_broken_one(
             assert site.call("/v1/value?portfolio=main&save=1", "symbol,quantity\nK0002,4\n")[0] == 200
             total, version = wait_until(site.value)
             assert site.upgrade().returncode == 0
-            wait_until(lambda: not (site.releases / "before-trial").exists(), "the copy of the state to go")
+            assert not (site.releases / "before-trial").exists()
+            wait_until(lambda: not (state / "before-trial").exists(), "the copy of the state to go")
         with site, sending(feed, broken, *signing):
             assert site.release() == later_release(1)
             assert wait_until(site.value)[0] == total
@@ -157,7 +162,12 @@ def test_a_withdrawn_release_is_not_installed_and_a_restart_does_not_offer_it(ma
         site.await_file(bad)
     with sending(feed, good, *signing), Site(feed, tmp_path / "other", feed.terminal_config) as other:
         other.await_file(good)
-    again = kestrel("files", "send", bad, *signing, "--config", feed.servers[0].config, check=False)
+    aired = []
+    with carrying_air(feed, lambda packet, _: aired.append(packet or b"")):
+        again = kestrel("files", "send", bad, *signing, "--config", feed.servers[0].config, check=False)
+        heard = len(aired)
+        wait_until(lambda: len(aired) > heard + 100, "more air")
+    assert not any(bad.name.encode() in packet for packet in aired), "a site of 0.7.0 would act on it"
     assert again.returncode != 0 and "has withdrawn this release" in again.stderr
     with site:  # It was off for the whole of the later signing.
         assert site.upgrade().returncode == 0 and site.release() == own_release()

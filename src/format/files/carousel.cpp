@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/record/assert.h"
 #include "format/wire/packet.h"
 
 namespace kestrel::files {
@@ -32,31 +31,28 @@ SignedFile sign_file(Manifest draft, Bytes content, FeedId feed, const wire::Key
   return {sign_manifest(draft, feed, root), piece_seed, std::move(content)};
 }
 
-Manifest Carousel::add(SignedFile file, const Trust& trust) {
+Manifest checked_manifest(const SignedFile& file, const Trust& trust) {
   std::optional<Manifest> manifest = open_manifest(file.signed_manifest, trust);
   if (!manifest || wire::public_key_of(file.piece_seed) != manifest->piece_key)
     throw InputError("its manifest is damaged, or was not signed with this feed's root key");
   if (wire::digest_of({file.content}) != manifest->digest)
     throw InputError("it has changed since its manifest was signed");
-  if (std::ranges::count(files_, manifest->name, &Aired::name) != 0)
-    throw InputError("another of the files has the same name");
-  const Cut cut(*manifest);
-  file.content.resize(cut.blocks * cut.block_bytes());
-  files_.push_back({manifest->name, manifest_body(file.signed_manifest), id_of(file.signed_manifest), cut,
-                    wire::Signer(file.piece_seed), std::move(file.content)});
   return *std::move(manifest);
+}
+
+void Carousel::add(SignedFile file, const Trust& trust) {
+  const Manifest manifest = checked_manifest(file, trust);
+  remove(manifest.name);
+  const Cut cut(manifest);
+  file.content.resize(cut.blocks * cut.block_bytes());
+  files_.push_back({manifest.name, manifest_body(file.signed_manifest), id_of(file.signed_manifest), cut,
+                    wire::Signer(file.piece_seed), std::move(file.content)});
 }
 
 void Carousel::remove(const std::string& name) {
   std::erase_if(files_, [&](const Aired& file) { return file.name == name; });
   file_ = block_ = 0;
   has_given_manifest_ = false;
-}
-
-const Bytes& Carousel::manifest_body_of(const std::string& name) const {
-  const auto file = std::ranges::find(files_, name, &Aired::name);
-  KESTREL_ASSERT(file != files_.end());
-  return file->manifest_body;
 }
 
 Bytes Carousel::next() {

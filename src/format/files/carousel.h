@@ -16,18 +16,18 @@ struct SignedFile {
 /// result. Throws InputError.
 SignedFile sign_file(Manifest draft, Bytes content, FeedId feed, const wire::KeySeed& root);
 
+/// Throws InputError if that is not the root's, or not of this content.
+Manifest checked_manifest(const SignedFile& file, const Trust& trust);
+
 /// Each round has one more piece of every block of every file, so that no loss falls on one block alone.
 class Carousel {
  public:
   /// A sender that starts again should not begin with the same round.
   explicit Carousel(std::uint8_t first_round) : round_(first_round) {}
 
-  /// Gives its manifest. Throws InputError if that is not the root's, not of this content, or of a name that
-  /// it has.
-  Manifest add(SignedFile file, const Trust& trust);
+  /// It takes the place of any file of its name. Throws as checked_manifest does.
+  void add(SignedFile file, const Trust& trust);
   void remove(const std::string& name);
-  /// It must have that file.
-  [[nodiscard]] const Bytes& manifest_body_of(const std::string& name) const;
   /// It must have a file.
   Bytes next();
   /// The air in which a terminal that loses nothing gets every file.

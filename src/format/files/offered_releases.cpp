@@ -72,7 +72,7 @@ Schema offering(Schema schema, const Manifest& release, FeedTime now) {
   const auto present = std::ranges::find_if(offered, in_place_of(release));
   if ((own != withdrawn.end() && release.signed_at <= own->signed_at) ||
       (present != offered.end() && release.signed_at < present->signed_at && present->signed_at <= now)) {
-    throw InputError(
+    throw WithdrawnRelease(
         "a later signing has withdrawn this release. To offer it again, run `kestrel files sign --release`, "
         "and "
         "send it without --root");

@@ -31,7 +31,13 @@ enum class Standing : std::uint8_t {
 };
 Standing standing_of(const Manifest& manifest, const OfferedReleases& offered);
 
-/// The schema with that release on offer. Throws InputError if it was signed before what has replaced it.
+class WithdrawnRelease : public InputError {
+ public:
+  using InputError::InputError;
+};
+
+/// The schema with that release on offer. Throws WithdrawnRelease if it was signed before what has replaced
+/// it.
 Schema offering(Schema schema, const Manifest& release, FeedTime now);
 /// A time of signing that changes nothing for that package, if the feed offers it or has withdrawn it.
 std::optional<FeedTime> known_signing(const Schema& schema, const Manifest& release);

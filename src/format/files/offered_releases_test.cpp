@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "expected_failure.h"
 #include "format/files/carousel.h"
 
 namespace kestrel::files {
@@ -69,6 +70,16 @@ TEST_F(Offers, ChangeOnlyByANewSigningHoweverSendersRestart) {
     ASSERT_EQ(schema_, before);
     ASSERT_EQ(standing(sent.back()), kOffered);
   }
+}
+
+TEST_F(Offers, RefuseAFastSigningThatTheOperatorHasSinceReplaced) {
+  Manifest refused = signed_now(1);
+  refused.signed_at += 25s;
+  const Manifest correction = signed_now(2);
+  offer(correction);
+  now_ += 25s;
+  offer(refused);  // Its command is run again.
+  expect_failure("is replaced", [&] { EXPECT_EQ(standing(correction), kOffered) << "is replaced"; });
 }
 
 TEST_F(Offers, GoOnForEver) {

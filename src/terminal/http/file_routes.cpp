@@ -1,5 +1,7 @@
 #include "terminal/http/file_routes.h"
 
+#include <unistd.h>
+
 #include <nlohmann/json.hpp>
 
 #include "base/record/text.h"
@@ -42,7 +44,7 @@ Reply FileRoutes::list() const {
                               {"started_ns", std::to_string(started_.time_since_epoch().count())},
                               {"problem", status.problem},
                               {"offered", nullptr},
-                              {"own_layouts", own_layouts_.string()},
+                              {"user", {{"id", geteuid()}, {"layouts", own_layouts_.string()}}},
                               {"quota_bytes", receiver_.settings().quota_bytes},
                               {"files", nlohmann::ordered_json::array()}};
   if (status.air) json["offered"] = nlohmann::ordered_json::parse(files::offered_text(status.air->offered));

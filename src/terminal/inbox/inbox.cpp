@@ -129,9 +129,13 @@ bool Inbox::admit(const files::Manifest& heard) {
   const files::Standing standing = standing_of(heard);
   if (standing == files::Standing::kWithdrawn) return false;
   const auto outranks = [&](const auto& each) {
-    const files::Manifest& own = each.second.manifest;
-    return own.name == heard.name && rank_of(own) >= rank_of(heard) &&
-           (standing != files::Standing::kOffered || own.digest == heard.digest);
+    const auto& [own, unfinished] = each.second;
+    if (own.name != heard.name) return false;
+    const bool is_offered = standing_of(own) == files::Standing::kOffered;
+    if (standing != files::Standing::kOffered)
+      return rank_of(own) >= rank_of(heard) || (is_offered && own.digest == heard.digest);
+    // The offered release's pieces are taken under whichever signing airs.
+    return is_offered && !unfinished && rank_of(own) >= rank_of(heard);
   };
   if (std::ranges::any_of(entries_, outranks)) return false;
   if (standing == files::Standing::kUnknown) {

@@ -344,6 +344,19 @@ TEST_F(Inboxes, HoldsOnlyTheReleaseThatTheAirOffers) {
   EXPECT_THAT(visible(), ElementsAre("b"));
 }
 
+TEST_F(Inboxes, TakesTheOfferedReleaseUnderAnySigningButAsNoPlainFile) {
+  const files::SignedFile first = sign("a", 100'000, files::own_release());
+  const files::SignedFile second = sign_again(first);
+  files::Manifest plain = manifest_of(sign_again(first));
+  plain.release.reset();
+  hear_offer_of(first);
+  hear(bodies_of(second, 10));
+  hear_all(first);
+  hear_all(files::sign_file(plain, first.content, kFeed, kRoot));
+  EXPECT_EQ(content("a"), first.content);
+  EXPECT_EQ(inbox_->list().at(0).manifest, manifest_of(first));
+}
+
 TEST_F(Inboxes, ForgetsTheSigningsOfAnotherFeed) {
   const files::SignedFile real =
       files::sign_file({.name = "a", .piece_bytes = kPiece}, {1}, kFeed + 1, kRoot);

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <random>
-#include <set>
 
 #include "base/os/clock.h"
 #include "base/os/stop_signal.h"
@@ -19,6 +18,13 @@ constexpr Duration kBetweenReviews = std::chrono::seconds(2);
 constexpr double kSecondsBetweenOffers = 0.1;
 constexpr std::size_t kLeastOffered = 16;
 constexpr std::size_t kMostOfferedBytes = std::size_t{1} << 20U;
+
+void refuse_together(const files::Manifest& one, const files::Manifest& other) {
+  if (one.name == other.name) throw InputError("another of the files has the same name");
+  if (one.release && other.release && one.release->architecture == other.release->architecture &&
+      one.release->air_format == other.release->air_format)
+    throw InputError("another of the files is a release for the same sites");
+}
 
 class FileSender {
  public:
@@ -44,7 +50,8 @@ class FileSender {
   struct File {
     FileSource source;
     std::optional<files::Manifest> manifest;  ///< Once it is in the carousel.
-    bool has_aired = false;
+    Bytes signed_manifest;
+    std::string objection;  ///< To a new signing, as last logged.
   };
   struct Reply {
     std::size_t taken = 0;
@@ -74,58 +81,71 @@ class FileSender {
   }
 
   /// Takes up new signings, and keeps the carousel and the feed's offers alike.
-  void review() {
+  void review() try {
     const Schema live = live_schema(config_);
-    FeedTime now = hand_over_alone({});
-    bool has_changed = false;
-    for (File& file : files_) {
-      if (file.manifest && !file.source.is_signed_anew()) continue;
-      if (file.manifest) carousel_.remove(file.manifest->name);
-      file.manifest = file.source.add_to(carousel_, {config_.feed, config_.root_key}, now, live);
-      file.has_aired = false;
-      has_changed = true;
+    const FeedTime now = hand_over_alone({});
+    for (auto file = files_.begin(); file != files_.end();) {
+      try {
+        if (!file->manifest) {
+          take_up(*file, live, now);
+        } else if (file->source.is_signed_anew(file->signed_manifest)) {
+          take_up_if_sound(*file, live, now);
+        }
+        std::ignore = offering(file->manifest.value(), live, now);
+        ++file;
+      } catch (const files::WithdrawnRelease& error) {
+        if (files_.size() == 1) throw InputError(file->source.path().string() + ": " + error.what());
+        spdlog::error("{}: {}", file->source.path().string(), error.what());
+        if (file->manifest) carousel_.remove(file->manifest->name);
+        file = files_.erase(file);
+      }
     }
-    if (has_changed) check_together();
-    // The broadcaster must have judged a signing's time before the feed offers it.
     for (const File& file : files_) {
-      if (file.has_aired) continue;
-      const Bytes manifest = carousel_.manifest_body_of(file.manifest.value().name);
-      now = naming_file(file.source.path(), [&] { return hand_over_alone({manifest}); });
+      const auto offer = [&](const Schema& schema) { return offering(file.manifest.value(), schema, now); };
+      if (offer(live) != live) change_schema(config_, offer);
     }
-    for (auto file = files_.begin(); file != files_.end();)
-      file = stays_offered(*file, live, now) ? file + 1 : drop(file);
-    for (File& file : files_) file.has_aired = true;
+  } catch (const files::WithdrawnRelease&) {
+    return;  // Another sender came between. The next review will drop that file.
   }
 
-  void check_together() const {
-    std::set<std::pair<std::string, std::uint8_t>> places;
-    for (const File& file : files_) {
-      const std::optional<files::Release>& release = file.manifest.value().release;
-      if (release && !places.emplace(release->architecture, release->air_format).second)
-        throw InputError(file.source.path().string() +
-                         ": another of the files is a release for the same sites");
-    }
+  static Schema offering(const files::Manifest& manifest, const Schema& schema, FeedTime now) {
+    return manifest.release ? files::offering(schema, manifest, now) : schema;
+  }
+
+  /// A daemon of 0.7.0 acts on any manifest, so none airs until the feed would offer it. Nor does the feed
+  /// offer one until the broadcaster has judged its time.
+  void take_up(File& file, const Schema& live, FeedTime now) {
+    const files::Trust trust{config_.feed, config_.root_key};
+    files::SignedFile signing = file.source.read(now, live);
+    const std::filesystem::path& path = file.source.path();
+    const files::Manifest manifest =
+        naming_file(path, [&] { return files::checked_manifest(signing, trust); });
+    std::ignore = offering(manifest, live, now);
+    naming_file(path, [&] {
+      for (const File& other : files_) {
+        if (&other != &file && other.manifest) refuse_together(manifest, *other.manifest);
+      }
+      hand_over_alone({files::manifest_body(signing.signed_manifest)});
+    });
+    if (file.manifest) carousel_.remove(file.manifest->name);
+    file.manifest = manifest;
+    file.signed_manifest = signing.signed_manifest;
+    carousel_.add(std::move(signing), trust);
+    if (&file != &files_.back()) return;
     const double rate = offer_.share * static_cast<double>(config_.air.settings.rate_bits_per_second) / 8;
     spdlog::info("A terminal needs at least {:.0f} s to get them all",
                  std::ceil(static_cast<double>(carousel_.turn_bytes()) / rate));
   }
 
-  bool stays_offered(const File& file, const Schema& live, FeedTime now) try {
-    const files::Manifest& manifest = file.manifest.value();
-    const auto offer = [&](const Schema& schema) {
-      return naming_file(file.source.path(), [&] { return files::offering(schema, manifest, now); });
-    };
-    if (manifest.release && offer(live) != live) change_schema(config_, offer);
-    return true;
-  } catch (const InputError& error) {
-    if (files_.size() == 1) throw;
-    spdlog::error("{}", error.what());
-    return false;
-  }
-
-  std::vector<File>::iterator drop(std::vector<File>::iterator file) {
-    carousel_.remove(file->manifest.value().name);
-    return files_.erase(file);
+  /// Its file may still be on its way there, and the other files must not go off the air for that.
+  void take_up_if_sound(File& file, const Schema& live, FeedTime now) try {
+    take_up(file, live, now);
+    file.objection.clear();
+  } catch (const peers::PeerError&) {
+    throw;
+  } catch (const std::runtime_error& error) {
+    if (std::exchange(file.objection, error.what()) != error.what())
+      spdlog::warn("The earlier signing stays on air: {}", error.what());
   }
 
   settings::ServerConfig config_;

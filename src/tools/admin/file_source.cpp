@@ -24,17 +24,15 @@ files::SignedFile FileSource::sign(FeedTime now, const Schema& live) const {
       path_, [&, &key = root] { return files::sign_file(draft, std::move(content), key.feed, key.seed); });
 }
 
-files::Manifest FileSource::add_to(files::Carousel& carousel, const files::Trust& trust, FeedTime now,
-                                   const Schema& live) {
-  files::SignedFile file =
-      signer_ ? sign(now, live) : naming_file(path_, [&] { return read_manifest_beside(path_); });
-  if (!signer_) file.content = os::read_file(path_);
-  added_manifest_ = file.signed_manifest;
-  return naming_file(path_, [&] { return carousel.add(std::move(file), trust); });
+files::SignedFile FileSource::read(FeedTime now, const Schema& live) const {
+  if (signer_) return sign(now, live);
+  files::SignedFile file = naming_file(path_, [&] { return read_manifest_beside(path_); });
+  file.content = os::read_file(path_);
+  return file;
 }
 
-bool FileSource::is_signed_anew() const try {
-  return !signer_ && read_manifest_beside(path_).signed_manifest != added_manifest_;
+bool FileSource::is_signed_anew(ByteView signed_manifest) const try {
+  return !signer_ && !std::ranges::equal(read_manifest_beside(path_).signed_manifest, signed_manifest);
 } catch (const std::runtime_error&) {
   return false;  // It is being copied there, or has been tidied away.
 }

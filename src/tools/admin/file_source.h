@@ -24,17 +24,15 @@ class FileSource {
   /// It must have a signer. A release that `live` already knows keeps its time.
   [[nodiscard]] files::SignedFile sign(FeedTime now, const Schema& live = {}) const;
   /// Reads the file, and signs it if it has a signer.
-  files::Manifest add_to(files::Carousel& carousel, const files::Trust& trust, FeedTime now,
-                         const Schema& live);
-  /// Whether the manifest beside it has changed since then.
-  [[nodiscard]] bool is_signed_anew() const;
+  [[nodiscard]] files::SignedFile read(FeedTime now, const Schema& live) const;
+  /// Whether another manifest than that lies beside it.
+  [[nodiscard]] bool is_signed_anew(ByteView signed_manifest) const;
 
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
 
  private:
   std::filesystem::path path_;
   std::optional<Signer> signer_;
-  Bytes added_manifest_;
 };
 
 /// Names the file in whatever `use` objects to.

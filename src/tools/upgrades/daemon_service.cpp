@@ -54,10 +54,11 @@ std::optional<files::OfferedReleases> DaemonService::offered() try {
   return std::nullopt;
 }
 
-std::filesystem::path DaemonService::own_layouts() {
-  const nlohmann::json folder = await_member("own_layouts");
-  if (!folder.is_string()) throw InputError("the daemon does not say where its own user's portfolios are");
-  return folder.get<std::string>();
+Service::User DaemonService::user() try {
+  const nlohmann::json user = await_member("user");
+  return {user.at("id"), user.at("layouts").get<std::string>()};
+} catch (const nlohmann::json::exception&) {
+  throw InputError("the daemon does not say whom it runs as, so no release could be tried. Check --daemon");
 }
 
 bool DaemonService::hears_other_air() { return text_in(ask("/v1/status"), "cause") == "unknown_format"; }

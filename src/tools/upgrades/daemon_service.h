@@ -24,7 +24,7 @@ class DaemonService final : public Service {
   bool answers() override;
   bool hears_other_air() override;
   std::optional<files::OfferedReleases> offered() override;
-  std::filesystem::path own_layouts() override;
+  User user() override;
   Reading await_reading(files::ReleaseNumber number, Demand demand) override;
 
  private:

@@ -24,6 +24,14 @@ void FailureMarks::add(const files::Manifest& release) const {
   os::write_file(mark_of(release), {});
 }
 
+bool FailureMarks::suspect(const files::Manifest& release) const {
+  const std::filesystem::path first = mark_of(release) += ".suspected";
+  const bool is_second = exists(first);
+  os::make_folder(marks_);
+  os::write_file(is_second ? mark_of(release) : first, {});
+  return is_second;
+}
+
 bool FailureMarks::has(const files::Manifest& release) const { return exists(mark_of(release)); }
 
 }  // namespace kestrel::upgrades

@@ -14,6 +14,8 @@ class FailureMarks {
   FailureMarks(const std::filesystem::path& folder, const files::Trust& trust);
 
   void add(const files::Manifest& release) const;
+  /// For what a user may have done instead. The second time marks it, and gives true.
+  [[nodiscard]] bool suspect(const files::Manifest& release) const;
   [[nodiscard]] bool has(const files::Manifest& release) const;
 
  private:

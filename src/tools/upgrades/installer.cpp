@@ -25,10 +25,17 @@ Installer::Installer(ReleaseFolder releases, std::filesystem::path state_folder,
       service_(service) {
   // An installer that was killed may have left a release running unjudged.
   if (releases_.has_trial_mark()) return_from_trial();
-  // A daemon that answers has taken what it needs from the copy.
-  if (const auto tried = release_of_copy(releases_.state_copy());
-      tried && (*tried == releases_.current() || service_.answers()))
-    remove(releases_.state_copy());
+  release_copy();
+}
+
+bool Installer::release_copy() {
+  const std::filesystem::path copy = releases_.state_copy();
+  const std::optional<files::ReleaseNumber> tried = release_of_copy(copy);
+  // A daemon mends before it answers.
+  if (tried && *tried != releases_.current() && !(service_.answers() && is_mended_from(state_folder_, copy)))
+    return false;
+  remove(copy);
+  return true;
 }
 
 files::Release Installer::running() const {
@@ -65,17 +72,25 @@ Outcome Installer::passed_over(const files::Manifest& offer, std::string_view wh
                                     releases_.current().text(), offer.release.value().number.text(), why)};
 }
 
-Outcome Installer::try_offer(const inbox::StoredManifest& offer, bool may_blame) {
+Outcome Installer::try_offer(const inbox::StoredManifest& offer, bool has_air_changed) {
   if (!releases_.unpack(offer, inbox::files_folder(state_folder_) / offer.manifest.name))
     return passed_over(offer.manifest, "has not arrived whole");
-  Outcome outcome = try_release({offer.manifest.release.value().number, &offer.manifest, may_blame});
+  Outcome outcome =
+      try_release({offer.manifest.release.value().number, has_air_changed ? nullptr : &offer.manifest});
   releases_.remove_unproven();
   return outcome;
 }
 
 std::optional<std::pair<std::string, bool>> Installer::judge(const Trial& trial) {
+  const Service::User user = service_.user();
+  if (!release_copy()) service_.restart();
+  if (!release_copy()) {
+    throw InputError(
+        fmt::format("the daemon cannot put back what a failed release lost, which {} still has: see its log",
+                    releases_.state_copy().string()));
+  }
   const std::vector<std::filesystem::path> saved =
-      copy_state({state_folder_, service_.own_layouts()}, trial.number, releases_.state_copy());
+      copy_state({state_folder_, user.layouts}, user.number, trial.number, releases_.state_copy());
   const os::Descriptor mark = releases_.begin_trial(trial.number);
   service_.restart();
   switch (service_.await_reading(trial.number, Demand::kProbation)) {
@@ -89,10 +104,11 @@ std::optional<std::pair<std::string, bool>> Installer::judge(const Trial& trial)
     case Reading::kReads:
       break;
   }
-  // A user may have deleted it just then, so the release is not marked.
-  if (const auto lost = std::ranges::find_if(saved, [](const auto& file) { return !exists(file); });
-      lost != saved.end())
-    return {{"ran while " + lost->string() + " vanished. It will be tried again", false}};
+  if (const auto lost = std::ranges::find_if_not(saved, is_sound); lost != saved.end()) {
+    const bool is_marked = trial.offer != nullptr && failures_.suspect(*trial.offer);
+    return {
+        {"ran while " + lost->string() + " was lost" + (is_marked ? "" : ". It will be tried again"), false}};
+  }
   if (trial.offer != nullptr && !is_offered(*trial.offer)) return {{"is not what the air offers now", false}};
   releases_.make_current(trial.number);
   return std::nullopt;
@@ -118,10 +134,10 @@ Outcome Installer::try_release(const Trial& trial) {
   auto [why, has_failed] = *fault;
   if (has_failed && service_.await_reading(before, Demand::kReads) != Reading::kReads) {
     why += ". Nor does this one, so it will be tried again";
-  } else if (has_failed) {
-    if (trial.may_blame) failures_.add(*trial.offer);
-    remove(releases_.state_copy());
+  } else if (has_failed && trial.offer != nullptr) {
+    failures_.add(*trial.offer);
   }
+  release_copy();
   return {kWentBack,
           fmt::format("Release {} is back, since {} {}.", before.text(), trial.number.text(), why)};
 }
@@ -157,7 +173,7 @@ Outcome Installer::upgrade() {
   if (service_.await_reading(present.number, Demand::kReceives) != Reading::kReads)
     return stays("It does not read the feed or receive files just now, so another could not be judged");
   for (const inbox::StoredManifest& each : heard) {
-    if (can_be_tried(each) && is_offered(each.manifest)) return try_offer(each, true);
+    if (can_be_tried(each) && is_offered(each.manifest)) return try_offer(each, false);
   }
   return stays("The air does not offer the release that is here");
 }
@@ -173,8 +189,7 @@ Outcome Installer::change_over() {
   for (const auto& [format, offer] : latest) {
     if (format <= present.air_format) continue;
     const std::optional<std::string> obstacle = obstacle_to(offer.manifest);
-    // It is not blamed for failing, since a stray packet may have been taken for the change.
-    outcome = obstacle ? passed_over(offer.manifest, *obstacle) : try_offer(offer, false);
+    outcome = obstacle ? passed_over(offer.manifest, *obstacle) : try_offer(offer, true);
     if (outcome.kind == kInstalled) return outcome;
   }
   // The air may have been changed back. Only a release that has run here before is tried for that.

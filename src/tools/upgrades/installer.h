@@ -30,10 +30,10 @@ class Installer {
  private:
   struct Trial {
     files::ReleaseNumber number;
-    /// What the air must still offer at its end. Nothing for a release that has run here before.
+    /// What the air must still offer at its end, and what is marked if it fails. Nothing when the air has
+    /// changed: a withdrawn release is then better than none, and a stray packet may have been taken for the
+    /// change.
     const files::Manifest* offer = nullptr;
-    /// Whether it is marked if it fails, and the release before it then reads the feed.
-    bool may_blame = false;
   };
 
   /// The daemon's releases for this machine, the latest signed first.
@@ -42,11 +42,13 @@ class Installer {
   /// Why it cannot be tried, or nothing.
   [[nodiscard]] std::optional<std::string> obstacle_to(const files::Manifest& offer) const;
   [[nodiscard]] Outcome passed_over(const files::Manifest& offer, std::string_view why) const;
-  Outcome try_offer(const inbox::StoredManifest& offer, bool may_blame);
+  Outcome try_offer(const inbox::StoredManifest& offer, bool has_air_changed);
   Outcome try_release(const Trial& trial);
   /// Runs it, and makes it the current one. Otherwise gives why not, and whether it failed to read.
   std::optional<std::pair<std::string, bool>> judge(const Trial& trial);
   void return_from_trial();
+  /// Deletes the copy of the state unless the daemon has yet to mend from it. Says whether it is gone.
+  bool release_copy();
   void prune() const;
   [[nodiscard]] files::Release running() const;
 

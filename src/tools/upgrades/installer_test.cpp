@@ -10,6 +10,7 @@
 #include "base/os/file.h"
 #include "base/os/scratch_folder.h"
 #include "format/files/carousel.h"
+#include "terminal/valuation/saved_portfolio.h"
 #include "tools/upgrades/run_program.h"
 #include "tools/upgrades/state_copy.h"
 
@@ -23,13 +24,17 @@ using enum Outcome::Kind;
 
 /// Starts whatever the launcher would, and lets the test say which releases read the feed.
 struct PretendService final : Service {
-  explicit PretendService(ReleaseFolder folder) : releases(std::move(folder)) {}
+  PretendService(ReleaseFolder folder, fs::path state_folder)
+      : releases(std::move(folder)), state(std::move(state_folder)) {}
 
-  void restart() override { starts.push_back(releases.on_trial().value_or(releases.current()).text()); }
+  void restart() override {
+    starts.push_back(releases.on_trial().value_or(releases.current()).text());
+    if (can_mend && !releases.on_trial()) mend_state({state}, releases.state_copy());
+  }
   bool answers() override { return is_there; }
   bool hears_other_air() override { return false; }
   std::optional<files::OfferedReleases> offered() override { return files::parse_offered(air.releases); }
-  fs::path own_layouts() override { return {}; }
+  User user() override { return {geteuid()}; }
   Reading await_reading(files::ReleaseNumber number, Demand demand) override {
     EXPECT_EQ(number.text(), starts.empty() ? files::own_release().number.text() : starts.back());
     if (demand == Demand::kProbation && during_trial) during_trial();
@@ -37,6 +42,8 @@ struct PretendService final : Service {
   }
 
   ReleaseFolder releases;
+  fs::path state;
+  bool can_mend = true;
   Schema air = schema_from_json(
       R"({"key": "k", "fields": [{"name": "k", "type": "text"}, {"name": "v", "type": "int"}]})");
   std::vector<std::string> starts;
@@ -107,7 +114,7 @@ class Installers : public ::testing::Test {
   int builds_ = 0;
   fs::path last_manifest_;
   ReleaseFolder releases_{scratch_.path() / "releases"};
-  PretendService service_{releases_};
+  PretendService service_{releases_, state_};
   FeedTime clock_{std::chrono::days(20'000)};
 };
 
@@ -184,9 +191,37 @@ TEST_F(Installers, KeepsNoReleaseThatLosesASavedFile) {
   arrive("90.0.0");
   os::write_file(state_ / "page.key", as_bytes("saved"));
   service_.during_trial = [&] { remove(state_ / "page.key"); };
+  for (const Outcome::Kind outcome : {kWentBack, kWentBack, kNothingToDo}) {
+    EXPECT_EQ(upgrade(), outcome);
+    EXPECT_EQ(as_text(os::read_file(state_ / "page.key")), "saved");
+  }
+}
+
+TEST_F(Installers, KeepsNoReleaseThatSpoilsAPortfolio) {
+  arrive("90.0.0");
+  const fs::path user = state_ / "layouts/1000";
+  valuation::save_portfolio(user, {"held", {.portfolio = "a"}}, false);
+  service_.during_trial = [&] { resize_file(*fs::directory_iterator(user / "saved"), 0); };
   EXPECT_EQ(upgrade(), kWentBack);
-  mend_state({state_}, releases_.state_copy());
+  EXPECT_EQ(valuation::load_portfolio(user, {.portfolio = "a"}).holdings, "held");
+}
+
+TEST_F(Installers, KeepsTheCopyUntilTheDaemonHasMendedFromIt) {
+  arrive("90.0.0");
+  os::write_file(state_ / "page.key", as_bytes("saved"));
+  service_.during_trial = [&] { remove(state_ / "page.key"); };
+  service_.can_mend = false;
+  EXPECT_EQ(upgrade(), kWentBack);
+  service_.during_trial = nullptr;
+  EXPECT_THROW(upgrade(), InputError);
+  service_.can_mend = true;
+  EXPECT_EQ(upgrade(), kInstalled);
   EXPECT_EQ(as_text(os::read_file(state_ / "page.key")), "saved");
+}
+
+TEST_F(Installers, PrefersAWithdrawnReleaseToNoneOnceTheAirHasChanged) {
+  arrive("91.0.0", {.air_format = 99, .is_offered = false});
+  EXPECT_EQ(installer().change_over().kind, kInstalled);
 }
 
 TEST_F(Installers, KeepsTheMarksOfTheReleaseBefore) {

@@ -1,6 +1,8 @@
 // The site's daemon, as the installer restarts and judges it.
 #pragma once
 
+#include <sys/types.h>
+
 #include <filesystem>
 
 #include "base/config/address.h"
@@ -33,8 +35,12 @@ class Service {
   virtual bool hears_other_air() = 0;
   /// What the present air offers. Nothing if the daemon is not live.
   virtual std::optional<files::OfferedReleases> offered() = 0;
-  /// Where its own user saves layouts, if not in the state folder.
-  virtual std::filesystem::path own_layouts() = 0;
+  struct User {
+    uid_t number = 0;
+    std::filesystem::path layouts;  ///< Empty if those are in the state folder.
+  };
+  /// Whom it runs as. Throws InputError.
+  virtual User user() = 0;
   /// Waits until that release has read the feed, or has had its time.
   virtual Reading await_reading(files::ReleaseNumber number, Demand demand) = 0;
 };

@@ -18,6 +18,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr os::FileFormat kCopyFormat{"state before a trial", 1};
+constexpr std::string_view kMendedNote = "mended-from";
 /// In a copy, the layouts of the daemon's own user seem to lie in this folder of the state.
 constexpr std::string_view kOwnLayouts = "own-layouts";
 
@@ -54,13 +55,15 @@ std::set<fs::path> precious_files(const DaemonFolders& folders) {
 }
 
 /// Root reads for that user, whose links could otherwise lead it to anybody's secrets.
-std::optional<Bytes> read_if_owned(const fs::path& path, uid_t owner) {
+std::optional<Bytes> read_for(uid_t user, const fs::path& path) {
   const int number = open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOCTTY);
   if (number < 0 && errno == ENOENT) return std::nullopt;
   const os::Descriptor file(number, "cannot open " + path.string());
   struct stat status {};
   if (fstat(file.get(), &status) != 0) os::throw_errno("cannot read " + path.string());
-  if (!S_ISREG(status.st_mode) || status.st_uid != owner) return std::nullopt;
+  if (!S_ISREG(status.st_mode)) return std::nullopt;
+  if (user != 0 && status.st_uid != user)
+    throw InputError(path.string() + " is not the daemon's user's, so it cannot be kept through a trial");
   Bytes bytes(static_cast<std::size_t>(status.st_size));
   bytes.resize(os::read_fully(file, bytes));
   return bytes;
@@ -78,6 +81,13 @@ bool can_be_read(const fs::path& file) try {
   return false;
 }
 
+void set_aside(const fs::path& path) {
+  if (std::error_code missing; !exists(symlink_status(path, missing))) return;
+  const fs::path aside = fs::path(path) += ".unreadable";
+  remove_all(aside);
+  rename(path, aside);
+}
+
 std::vector<fs::path> put_back(const Contents& copied, const DaemonFolders& folders) {
   std::vector<fs::path> mended;
   std::set<fs::path> all = precious_files(folders);
@@ -86,8 +96,10 @@ std::vector<fs::path> put_back(const Contents& copied, const DaemonFolders& fold
     const fs::path file = place_of(name, folders);
     if ((*name.begin() == kOwnLayouts && folders.own_layouts.empty()) || can_be_read(file)) continue;
     // A layout that cannot be read would stop all of its user's valuations.
-    if (exists(file)) rename(file, fs::path(file) += ".unreadable");
+    set_aside(file);
     if (const auto saved = copied.find(name); saved != copied.end()) {
+      for (fs::path above = file.parent_path(); !is_directory(above); above = above.parent_path())
+        set_aside(above);
       os::make_folder(file.parent_path());
       os::write_file(file, saved->second, os::kPrivateFile);
     }
@@ -106,10 +118,8 @@ std::string text_of(const fs::path& note) {
 }  // namespace
 
 // The first piece has the release, and a time that tells this copy from others. Each later one is a file.
-std::vector<fs::path> copy_state(const DaemonFolders& folders, files::ReleaseNumber on_trial,
+std::vector<fs::path> copy_state(const DaemonFolders& folders, uid_t user, files::ReleaseNumber on_trial,
                                  const fs::path& copy) {
-  struct stat state {};
-  if (stat(folders.state.c_str(), &state) != 0) os::throw_errno("cannot find " + folders.state.string());
   os::CheckedFileWriter file(copy, kCopyFormat, S_IRUSR);
   Bytes heading;
   Writer(heading).text(on_trial.text());
@@ -117,18 +127,31 @@ std::vector<fs::path> copy_state(const DaemonFolders& folders, files::ReleaseNum
   file.write(heading);
   std::vector<fs::path> copied;
   for (const fs::path& name : precious_files(folders)) {
-    const std::optional<Bytes> content = read_if_owned(place_of(name, folders), state.st_uid);
+    const std::optional<Bytes> content = read_for(user, place_of(name, folders));
     if (!content) continue;
     Bytes piece;
     Writer(piece).text(name.string());
     Writer(piece).raw(*content);
     file.write(piece);
-    copied.push_back(place_of(name, folders));
+    if (is_sound(place_of(name, folders))) copied.push_back(place_of(name, folders));
   }
   file.commit();
-  if (chown(copy.c_str(), state.st_uid, static_cast<gid_t>(-1)) != 0)
+  if (chown(copy.c_str(), user, static_cast<gid_t>(-1)) != 0)
     os::throw_errno("cannot give " + copy.string() + " to the daemon's user");
   return copied;
+}
+
+bool is_sound(const fs::path& file) {
+  const bool is_users = file.parent_path().filename() == "saved" || file.extension() == ".toml";
+  std::error_code missing;
+  return is_regular_file(file, missing) && (!is_users || can_be_read(file));
+}
+
+bool is_mended_from(const fs::path& state_folder, const fs::path& copy) {
+  os::CheckedFileReader file(copy, kCopyFormat);
+  const fs::path note = state_folder / kMendedNote;
+  const ByteView heading = file.next().value_or(ByteView());
+  return is_regular_file(note) && file_size(note) == heading.size() && text_of(note) == as_text(heading);
 }
 
 std::optional<files::ReleaseNumber> release_of_copy(const fs::path& copy) try {
@@ -143,8 +166,7 @@ std::vector<fs::path> mend_state(const DaemonFolders& folders, const fs::path& c
   if (release_of_copy(copy).value_or(files::own_release().number) == files::own_release().number) return {};
   os::CheckedFileReader file(copy, kCopyFormat);
   const std::string heading(as_text(file.next().value_or(ByteView())));
-  const fs::path note = folders.state / "mended-from";
-  if (text_of(note) == heading) return {};
+  if (is_mended_from(folders.state, copy)) return {};
   Contents copied;
   while (const std::optional<ByteView> piece = file.next()) {
     Reader in(*piece);
@@ -153,7 +175,7 @@ std::vector<fs::path> mend_state(const DaemonFolders& folders, const fs::path& c
   }
   os::make_folder(folders.state);
   std::vector<fs::path> mended = put_back(copied, folders);
-  os::write_file(note, as_bytes(heading));
+  os::write_file(folders.state / kMendedNote, as_bytes(heading));
   return mended;
 }
 

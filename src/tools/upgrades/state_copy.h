@@ -3,6 +3,8 @@
 // std::system_error.
 #pragma once
 
+#include <sys/types.h>
+
 #include <filesystem>
 #include <optional>
 #include <vector>
@@ -16,10 +18,15 @@ struct DaemonFolders {
   std::filesystem::path own_layouts;  ///< Empty if its user has no home.
 };
 
-/// For the installer. It copies only what the state folder's owner owns, and lets only that user read the
-/// copy. Gives the files that it copied.
-std::vector<std::filesystem::path> copy_state(const DaemonFolders& folders, files::ReleaseNumber on_trial,
+/// For the installer. Only `user`, who is the daemon's, can read the copy. Gives the files that it copied and
+/// that are sound. Throws InputError if one is another user's secret.
+std::vector<std::filesystem::path> copy_state(const DaemonFolders& folders, uid_t user,
+                                              files::ReleaseNumber on_trial,
                                               const std::filesystem::path& copy);
+/// Whether it is there and, if users have saved it, can be read.
+bool is_sound(const std::filesystem::path& file);
+/// Whether the daemon has put back all that it had to from that copy.
+bool is_mended_from(const std::filesystem::path& state_folder, const std::filesystem::path& copy);
 /// Nothing if there is no copy, or a damaged one.
 std::optional<files::ReleaseNumber> release_of_copy(const std::filesystem::path& copy);
 

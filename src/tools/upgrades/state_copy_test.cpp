@@ -17,7 +17,7 @@ class StateCopies : public ::testing::Test {
     save("a", "before");
     save("b", "before");
     valuation::save_portfolio(folders_.own_layouts, {"own", {.portfolio = "a"}}, false);
-    copy_state(folders_, later_, copy_);
+    copy_state(folders_, geteuid(), later_, copy_);
     os::write_file(cache_, {});
   }
 
@@ -69,7 +69,7 @@ TEST_F(StateCopies, DoesNotReviveAPortfolioThatAnotherFileHasOutdated) {
 }
 
 TEST_F(StateCopies, PutsNothingBackOnceTheTrialHasPassed) {
-  copy_state(folders_, files::own_release().number, copy_);
+  copy_state(folders_, geteuid(), files::own_release().number, copy_);
   valuation::forget_portfolio(user_, "a");
   mend_state(folders_, copy_);
   EXPECT_THROW(saved("a"), InputError);
@@ -102,12 +102,19 @@ TEST_F(StateCopies, AreMendedFromWithinTheStateFolderUnderAPackageOfTheReleaseBe
   EXPECT_FALSE(exists(inner));
 }
 
+TEST_F(StateCopies, AreMendedWhateverStandsInTheWay) {
+  remove_all(state_.path() / "layouts");
+  os::write_file(state_.path() / "layouts", {});
+  remove(state_.path() / "0000000000000007.floor");
+  create_directory(state_.path() / "0000000000000007.floor");
+  mend_state(folders_, copy_);
+  EXPECT_EQ(floor(), 10U);
+  EXPECT_EQ(saved("a") + saved("b"), "beforebefore");
+}
+
 TEST_F(StateCopies, HoldNothingOfAnotherUser) {
-  create_symlink(std::filesystem::path("/etc/passwd"), user_ / "stolen");
-  // In a user namespace that fails, and the system's files are already another user's.
-  std::ignore = chown(state_.path().c_str(), 1, 1);
-  EXPECT_THAT(copy_state(folders_, later_, copy_), ::testing::Not(::testing::Contains(user_ / "stolen")));
   EXPECT_EQ(status(copy_).permissions(), std::filesystem::perms::owner_read);
+  EXPECT_THROW(copy_state(folders_, geteuid() + 1, later_, copy_), InputError);
 }
 
 }  // namespace
