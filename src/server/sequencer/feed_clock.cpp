@@ -133,9 +133,13 @@ void FeedClock::Review::stamp(Commit& commit, FeedTime last_stamp, Instant now) 
   commit.set_back = record.set_back;
 }
 
+void FeedClock::note_wall_clock(FeedTime wall, Instant now) { wall_offset_ = offset_of(wall, now); }
+
 void FeedClock::observe(const Commit& commit, Instant arrival) {
   trial_.reset();
   if (offset_) *offset_ -= parts_per_million(arrival - adjusted_, kMostDrift);
+  // Local time gains whatever a slow wall clock is slewed by, and the reading must not keep that.
+  if (offset_ && wall_offset_ && commit.set_back >= set_back_) offset_ = std::min(*offset_, *wall_offset_);
   keep_up_with(commit.reading(), commit.set_back, arrival);
 }
 

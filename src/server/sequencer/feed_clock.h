@@ -47,7 +47,10 @@ class FeedClock {
   explicit FeedClock(std::size_t servers) : servers_(servers) {}
   void set_servers(std::size_t servers) { servers_ = servers; }
 
-  /// Takes another server's commit, which must be known to be recent.
+  /// This server's own, for observe().
+  void note_wall_clock(FeedTime wall, Instant now);
+  /// Takes another server's commit, which must be known to be recent. One that seems late sets the reading
+  /// back only as far as the wall clock agrees.
   void observe(const Commit& commit, Instant arrival);
   /// Takes another server's reading. Of two that have been set back equally far, the later counts.
   void keep_up_with(FeedTime reading, SetBack set_back, Instant now);
@@ -85,6 +88,7 @@ class FeedClock {
 
   std::size_t servers_;
   std::optional<Duration> offset_;  ///< The reading less local time.
+  std::optional<Duration> wall_offset_;
   SetBack set_back_{};
   Instant adjusted_;
   Setting reviewed_;

@@ -240,9 +240,20 @@ TEST(FeedClock, TheOnlyRightClockIsHeardWhenItJoinsASettledFeed) {
 
 TEST(FeedClock, AStandbyIgnoresEntriesThatArriveLate) {
   FeedClock clock(3);
+  clock.note_wall_clock(kTrue, kStart);
   clock.observe({.time = kTrue}, kStart + 2ms);
   clock.observe({.time = kTrue + 25ms}, kStart + 10s);
   EXPECT_NEAR(seconds(clock.read(kStart + 10s).value_or(FeedTime()) - kTrue), 10, 0.006);
+}
+
+TEST(FeedClock, AStandbyKeepsNothingThatItsLocalTimeGainsInASlew) {
+  FeedClock clock(3);
+  Instant local = kStart;
+  for (Duration since{}; since < 72s; since += 24ms, local += 26ms) {
+    clock.note_wall_clock(kTrue - 6s + (local - kStart), local);
+    clock.observe({.time = kTrue + since}, local);
+    ASSERT_EQ(clock.read(local), kTrue + since);
+  }
 }
 
 TEST(FeedClock, KeepsUpWithTheLatestReadingButNoneFromBeforeAStepBack) {

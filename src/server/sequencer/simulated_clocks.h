@@ -56,6 +56,7 @@ class SimulatedClocks {
     record_ = review.record;
     clock.confirm();
     for (Server& server : servers) {
+      server.clock.note_wall_clock(true_time() + server.error, now_);
       if (server.up && &server.clock != &clock) server.clock.observe(last, now_);
     }
     return true;
