@@ -11,6 +11,7 @@ from harness import kestrel, wait_until
 from rig.feed import Server
 from rig.programs import run
 from server_rig import members
+from test_known_faults import known_fault
 from test_new_histories import PLAIN, lists_members, lose, peer_context, start
 from test_old_disks import offered_version
 from test_server_changes import DISPLACED, await_end, change, move, place, refusal
@@ -315,6 +316,25 @@ def test_a_feed_that_may_have_untracked_certificates_is_unhealthy_until_they_are
     for server in feed.start().servers:
         assert lists_members(server, server) and not lists_members(server, former, "tls")
     first.redis(ssl=True, ssl_ca_certs=former.bundle / "tls/authority.pem").hset("K0001", "volume", 1)
+
+
+def test_the_upgrade_renews_every_certificate_from_before_the_servers_had_their_own_authority(make_feed):
+    feed = make_feed("--tls", start=False)
+    check = "upgrade", "--check", feed.servers[0].config
+    assert "certify --renew" not in kestrel(*check).stdout
+    with_one_authority(feed)
+    assert "certify --renew" in kestrel(*check).stdout
+
+
+@known_fault("only the offline authority can shut out a certificate of which no release kept a trace")
+def test_a_certificate_from_before_an_earlier_releases_rebuild_is_refused(make_feed, tmp_path):
+    feed = with_one_authority(make_feed("--tls", start=False), "0x" + "F1" * 15)
+    former = Server(shutil.copytree(feed.servers[0].bundle, tmp_path / "former/s1"))
+    certify(former, feed.folder)
+    (server,) = feed.start().servers
+    assert lists_members(server, server, "tls")
+    if lists_members(server, former, "tls"):
+        pytest.fail("it opens the log's port")
 
 
 def test_a_former_servers_bundle_does_not_list_the_servers(make_feed):

@@ -4,6 +4,7 @@
 
 #include "tools/admin/restored_credentials.h"
 #include "tools/admin/restored_seats.h"
+#include "tools/admin/word_lists.h"
 
 namespace kestrel::admin {
 namespace {
@@ -90,6 +91,8 @@ SettledState settle_authority(const settings::ServerConfig& server, checkpoint::
   if (past == Past::kMayBeLost || past == Past::kWhole)
     lines += lines_about(
         settle_credentials(server, restored.state.controls.publishers, word.publishers, word.deadlines));
+  if (past != Past::kWhole && restored.state.seats.exists() && would_leak_words(state.store.schema()))
+    state.store.extend_schema(without_word_lists(state.store.schema()));
   follow_renames(state.loads, earlier_publishers, restored.state.controls.publishers);
   // Receipts from the old history must not answer retries in the new one.
   restored.state.retries = {};

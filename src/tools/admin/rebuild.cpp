@@ -1,6 +1,7 @@
 #include "tools/admin/rebuild.h"
 
 #include <fmt/format.h>
+#include <re2/re2.h>
 #include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
@@ -8,6 +9,7 @@
 #include "base/os/file.h"
 #include "base/os/scratch_folder.h"
 #include "base/record/drop_mark.h"
+#include "base/record/schema_json.h"
 #include "base/record/text.h"
 #include "base/record/time_spelling.h"
 #include "base/record/valued_fields.h"
@@ -42,18 +44,11 @@ void require_same_places(const Schema& live, const Schema& given) {
   if (channels_of(given) != channels_of(live)) refuse("the channels must stay as they are");
 }
 
-Schema successor_schema(const Schema& live, std::string_view json) {
-  if (!live.channels.filling().empty()) throw InputError("a channel is still filling: see `kestrel status`");
-  Schema schema = with_drop_mark(with_valued_groups(schema_from_json(json)));
-  require_same_places(live, schema);
-  const std::vector<GroupIndex> groups = schema.group_by_field();
-  for (std::size_t field = 0; field < live.fields.size(); ++field) {
-    if (groups[field] > kFirstGroup && schema.fields[field].type == FieldType::kText)
-      schema.fields[field].words = live.fields[field].words;
-  }
-  if (!schema.valuation.empty()) valuation::pricing_rules(runtime::to_feed_info(schema));
-  importer::check_saved_options(schema);
-  return schema;
+/// As a load does, since such a text is a code.
+void require_no_leading_zero(const Field& from, const Field& to, const std::string& text) {
+  static const RE2 kPadded(R"([+-]?0\d+(\.\d*)?)");
+  if (is_textual(from.type) && !is_textual(to.type) && RE2::FullMatch(text, kPadded))
+    throw InputError(in_quotes(text) + " would lose its leading zeros");
 }
 
 /// Each value keeps its spelling, and is read as if a publisher had written it.
@@ -65,9 +60,10 @@ store::ChannelStores converted_store(const store::ChannelStores& live, const Sch
       const Field& from = live.schema().fields[field];
       const Field& to = schema.fields[field];
       try {
-        if (from.type != to.type || from.scale != to.scale)
-          row[field] =
-              parse_published_value(schema, static_cast<FieldIndex>(field), format_value(from, row[field]));
+        if (from.type == to.type && from.scale == to.scale) continue;
+        const std::string text = format_value(from, row[field]);
+        require_no_leading_zero(from, to, text);
+        row[field] = parse_published_value(schema, static_cast<FieldIndex>(field), text);
       } catch (const InputError& error) {
         throw InputError(fmt::format("{} of {} does not fit: {}", to.name, in_quotes(key), error.what()));
       }
@@ -134,7 +130,7 @@ Rebuilt write_successor(const std::filesystem::path& folder, const settings::Ser
   checkpoint::Checkpoint live = live_state(config);
   const Memory memory = memory_of(live);
   if (!memory.state.controls.is_frozen) throw InputError("the rebuild has been abandoned meanwhile");
-  const Schema schema = successor_schema(live.store.schema(), schema_json);
+  const Schema schema = successor_schema(live.store.schema(), schema_json, memory.state.seats.exists());
   check_loads(live.loads, schema);
   const config::ServerList list = ServerChange(config).list();
   checkpoint::Checkpoint next = successor_of(std::move(live), schema);
@@ -160,6 +156,33 @@ Rebuilt write_successor(const std::filesystem::path& folder, const settings::Ser
 
 }  // namespace
 
+Schema successor_schema(const Schema& live, std::string_view json, bool has_seats) {
+  if (!live.channels.filling().empty()) throw InputError("a channel is still filling: see `kestrel status`");
+  Schema schema = with_drop_mark(with_valued_groups(schema_from_json(json)));
+  require_same_places(live, schema);
+  if (schema.version != live.version) {
+    throw InputError(fmt::format(
+        "the file is of version {} of the schema, and the feed has version {}, so it could take back later "
+        "changes. Edit what `kestrel schema` prints now",
+        schema.version, live.version));
+  }
+  ++schema.version;
+  const nlohmann::ordered_json given = parse_schema_object(json);
+  if (!given.contains("valuation")) schema.valuation = live.valuation;
+  if (!given.contains("import")) schema.import = live.import;
+  schema.releases = live.releases;
+  schema.withdrawn_releases = live.withdrawn_releases;
+  const std::vector<GroupIndex> groups = schema.group_by_field();
+  const bool keeps_words = !has_seats && live.channels.count() == 1;
+  for (std::size_t field = 0; keeps_words && field < live.fields.size(); ++field) {
+    if (groups[field] > kFirstGroup && schema.fields[field].type == FieldType::kText)
+      schema.fields[field].words = live.fields[field].words;
+  }
+  if (!schema.valuation.empty()) valuation::pricing_rules(runtime::to_feed_info(schema));
+  importer::check_saved_options(schema);
+  return schema;
+}
+
 checkpoint::Checkpoint successor_of(checkpoint::Checkpoint live, const Schema& schema) {
   sequencer::ServerState state = sequencer::decode_server_state(live.server_state);
   state.first_stamp.reset();
@@ -177,7 +200,7 @@ Rebuilt rebuild_feed(const std::filesystem::path& folder, const std::filesystem:
   const OperatorsWord word{.root = root_of(config, root_file), .root_file = root_file};
   if (config.tls) certifier_beside(root_file, *config.tls);
   // What can be refused without the records does not hold up a publisher.
-  successor_schema(live_schema(config), schema_json);
+  successor_schema(live_schema(config), schema_json, false);
   ask_own_settings(config, ServerChange(config).list());
 
   const bool was_frozen = set_frozen(config, true);

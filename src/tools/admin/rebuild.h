@@ -11,6 +11,10 @@ struct Rebuilt {
   std::string lines;  ///< For the operator.
 };
 
+/// That schema.json, with all of the live schema that such a file does not give. Throws InputError for a
+/// change that a rebuild cannot make, or a file that was printed before the feed's last change.
+Schema successor_schema(const Schema& live, std::string_view json, bool has_seats);
+
 /// What a successor begins with, before its signing key and its seats' secrets are drawn: all of the feed's
 /// state but what tells one history or one set of servers from another. Throws InputError for a value that
 /// would not survive the schema.

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "base/record/text.h"
+#include "base/record/drop_mark.h"
 #include "server/store/store_builder.h"
 
 namespace kestrel::admin {
@@ -63,6 +63,33 @@ TEST(Successor, HasEveryPartOfTheCommittedState) {
   EXPECT_EQ(server_state, sequencer::encode_server_state(state));
   EXPECT_EQ(sequencer::decode_server_state(server_state).controls, controls);
   EXPECT_EQ(bytes_of(loads), bytes_of(live.loads));
+}
+
+TEST(Successor, HasEveryPartOfTheSchemaThatItsFileDoesNotGive) {
+  Schema live =
+      with_drop_mark(schema_from_json(R"({"version": 3, "key": "symbol", "groups": [["bid"], ["note"]],
+      "fields": [{"name": "symbol", "type": "text"}, {"name": "bid", "type": "int"}, {"name": "note", "type": "text"}]})"));
+  const std::string bare = schema_to_json(live);
+  auto& [version, fields, groups, valuation, import, channels, releases, withdrawn_releases] = live;
+  valuation = R"({"price":["bid"]})";
+  import = R"({"utc_offset":"+05:30"})";
+  releases = R"(["1"])";
+  withdrawn_releases = R"(["0"])";
+  fields[2].words.exist = true;
+
+  Schema next = successor_schema(live, bare, false);
+  EXPECT_EQ(std::exchange(next.version, version), version + 1);
+  EXPECT_EQ(next, live);
+  EXPECT_FALSE(successor_schema(live, bare, true).fields[2].words.exist);
+  ++version;
+  EXPECT_THAT([&] { successor_schema(live, bare, false); },
+              testing::ThrowsMessage<InputError>(testing::HasSubstr("could take back later changes")));
+}
+
+TEST(Successor, LosesNoLeadingZero) {
+  const Schema counted = schema_with_expiry("int");
+  EXPECT_THROW(successor_of(feed_with_expiry("007"), counted), InputError);
+  EXPECT_TRUE(successor_of(feed_with_expiry("0"), counted).store.has("FUT"));
 }
 
 TEST(Successor, ReadsTimesAsAPublishersAreRead) {

@@ -5,9 +5,9 @@
 #include <nlohmann/json.hpp>
 
 #include "base/os/file.h"
-#include "server/cluster/certificate_notes.h"
 #include "server/settings/peer_key.h"
 #include "tools/admin/memory.h"
+#include "tools/admin/word_lists.h"
 
 namespace kestrel::admin {
 namespace {
@@ -27,12 +27,9 @@ void add_listeners_steps(const settings::ServerConfig& server, UpgradeSteps& ste
   }
 }
 
+/// A rebuild or a restore under an earlier release may have left a certificate behind, and no trace of it.
 bool needs_new_certificates(const settings::ServerConfig& server) {
-  return server.tls && !exists(settings::servers_tls_folder(*server.tls)) &&
-         cluster::has_untracked_certificates(
-             std::string(as_text(os::read_file(server.tls->authority))),
-             cluster::CertificateNotes::read(server.certificates_file()).revoked(),
-             server.list().revision > 0);
+  return server.tls && !exists(settings::servers_tls_folder(*server.tls));
 }
 
 void add_servers_steps(const settings::ServerConfig& server, const Memory& feed, UpgradeSteps& steps) {
@@ -99,6 +96,11 @@ UpgradeSteps feed_steps(const fs::path& server_file) {
   add_servers_steps(server, feed, steps);
   add_records_steps(*state, steps);
   add_access_steps(feed, steps);
+  if (feed.state.seats.exists() && would_leak_words(state->store.schema())) {
+    steps.emplace_back(
+        "Run `kestrel rebuild` with the schema as it is. Until then every seat gets common words of all "
+        "channels' records.");
+  }
   steps.emplace_back("Upgrade the terminals, at any time from now on.");
   return steps;
 }

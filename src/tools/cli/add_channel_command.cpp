@@ -4,6 +4,7 @@
 #include "tools/admin/operator_calls.h"
 #include "tools/admin/revised_schema.h"
 #include "tools/admin/settings_text.h"
+#include "tools/admin/word_lists.h"
 #include "tools/cli/subcommand.h"
 
 namespace kestrel::cli {
@@ -28,8 +29,10 @@ struct AddChannel {
 
   [[nodiscard]] int run() const {
     const settings::ServerConfig config = settings::load_server_config(file);
+    const bool has_seats = admin::live_seats(config).state.exists();
     const Schema schema = admin::change_schema(config, [&](const Schema& live) {
       Schema wanted = admin::with_channel(live, name, prefixes);
+      if (has_seats && wanted != live) admin::require_no_shared_words(wanted);
       settings::check_room_for_channels(config.air.settings, wanted.channels);
       return wanted;
     });
@@ -37,7 +40,7 @@ struct AddChannel {
     fmt::print(
         "Channel {} is on air at {}. A terminal that chooses its channels needs this in its file:\n  {}",
         name, config.air.line_of(channel).address.to_string(), admin::feed_channels_text(schema.channels));
-    if (admin::live_seats(config).state.exists())
+    if (has_seats)
       fmt::print(
           "Only seats with * have it. Grant it now with `kestrel seats apply` to the others that are to keep "
           "its keys.\n");

@@ -8,6 +8,7 @@
 #include "server/uplink/popularity.h"
 #include "tools/admin/create_feed.h"
 #include "tools/admin/settings_text.h"
+#include "tools/admin/word_lists.h"
 #include "tools/cli/air_flags.h"
 #include "tools/cli/lineage_flags.h"
 #include "tools/cli/market_file.h"
@@ -88,7 +89,9 @@ struct Create {
   /// Also fills in the records' source.
   [[nodiscard]] store::ChannelStores initial_store(const broadcast::AirSettings& air,
                                                    loads::LoadState& loads) const {
-    const Market market = market_flags.read(air);
+    Market market = market_flags.read(air);
+    // Its channels could otherwise never be split and sold apart.
+    if (word.encrypted || !word.seat_list.empty()) market.schema = admin::without_word_lists(market.schema);
     market.check_mark(!word.root_file.empty());
     const ProgressBar bar("Building the pages");
     std::future<void> ledger =

@@ -36,7 +36,8 @@ struct Rebuild {
   [[nodiscard]] int abandon() const {
     fmt::print("{}\n",
                admin::abandon_rebuild(server_file, root_file)
-                   ? "The feed goes on. Delete the rebuild's bundles, since they lack all later changes."
+                   ? "The feed goes on. Delete the rebuild's bundles, since they lack all later changes, and "
+                     "change the signing key, which retires them."
                    : "No rebuild had frozen the feed.");
     return 0;
   }
@@ -52,6 +53,8 @@ struct Rebuild {
         "The feed is frozen, and takes no write and no change. Stop every server, replace each bundle "
         "whole, and start them. To go on without the rebuild, run `kestrel rebuild --abandon`.\n",
         folder.string(), rebuilt.records, rebuilt.version, rebuilt.lines);
+    fmt::print("The folder has a copy of root.key{}: move it offline.\n",
+               admin::has_authority_beside(folder / "root.key") ? " and of authority.key" : "");
     return 0;
   }
 };

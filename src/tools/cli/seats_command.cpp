@@ -8,6 +8,7 @@
 #include "tools/admin/operator_calls.h"
 #include "tools/admin/seat_changes.h"
 #include "tools/admin/seat_list.h"
+#include "tools/admin/word_lists.h"
 #include "tools/cli/subcommand.h"
 
 namespace kestrel::cli {
@@ -57,6 +58,7 @@ struct Seats {
   }
 
   void prepare(const settings::ServerConfig& config) const {
+    admin::require_no_shared_words(admin::live_schema(config));
     const auto mark = [&](const std::filesystem::path& copy) {
       return admin::change_root_key(copy, [&](settings::RootKey& key) {
         if (wire::public_key_of(key.seed) != config.root_key)
