@@ -14,7 +14,7 @@ import pytest
 import redis
 from selenium.webdriver.common.by import By
 
-from harness import DEADLINE_S, ROOT, kestrel as command, wait_until
+from harness import DEADLINE_S, KESTREL, ROOT, kestrel as command, wait_until
 from rig.programs import run, running
 from server_rig import answered
 from terminal_daemon import Daemon, behind_a_relay, next_update, until_deadline
@@ -342,6 +342,41 @@ def test_the_libraries_the_command_and_http_follow_a_tape(traded, tmp_path):
                         return dict(update.answer)
 
         assert asyncio.run(last_two()) == {entry: {"last": Decimal(prices[entry])} for entry in ids[4:]}
+
+
+def test_a_stream_waits_no_interval_while_more_entries_are_ready(make_feed, tmp_path):
+    feed = make_feed(schema=SCHEMA, records=MARKET)
+    with Daemon(feed, tmp_path / "daemon") as daemon, publisher_of(feed) as publisher:
+        last = publisher.publish(append={TAPE: [{"volume": 1}] * 2500}).ids[-1]
+        wait_until(lambda: daemon.call(f"/v1/read?prefix={TAPE}&limit=1")[1].get("records"))
+        with daemon.following(f"/v1/tape?tape={TAPE}&after=0&interval_ms=3600000", None) as lines:
+            next_update(lines, lambda update: update.get("position") == last)
+        assert daemon.call(f"/v1/tape?tape={TAPE}", {"after": last})[0] == 400
+
+
+def test_the_commands_csv_keeps_its_columns_when_a_restore_changes_the_fields(make_feed, tmp_path):
+    feed = make_feed(schema=SCHEMA, records=MARKET)
+    settings = ["--config", feed.servers[0].config]
+
+    (printed := tmp_path / "printed.log").touch()
+
+    def trade_in_a_new_field(name):
+        command("add-field", name, "--type", "int", *settings)
+        return answered(lambda: feed.redis().xadd(TAPE, {name: 7, "volume": 1}))
+
+    def row_of(entry):
+        wait_until(lambda: entry in printed.read_text().rpartition("\n")[0])
+        table = [line for line in printed.read_text().splitlines() if line.startswith(('"id"', f'"{entry}"'))]
+        return next(csv.DictReader(table))
+
+    command("backup", backup := tmp_path / "backup", *settings)
+    first = trade_in_a_new_field("bid")
+    terminal = ["--config", feed.terminal_config, "--state", tmp_path / "state"]
+    with running(KESTREL, "tape", TAPE, "--follow", "--csv", *terminal, log=printed):
+        assert row_of(first)["bid"] == "7"
+        feed.restore(backup)
+        row = row_of(trade_in_a_new_field("ask"))
+    assert (row["bid"], row["volume"]) == ("", "1")
 
 
 def test_a_trade_is_no_instrument_whether_or_not_its_channel_is_heard(traded, tmp_path):

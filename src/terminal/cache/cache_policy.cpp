@@ -358,6 +358,16 @@ void CachePolicy::weigh_own_market() {
   }
 }
 
+void CachePolicy::weigh_ahead() {
+  ahead_ = own_market_.limit_ahead(layout_.all_groups(), share_of(cache_bytes_, kAheadShare));
+}
+
+std::size_t CachePolicy::ahead_bytes() const {
+  std::size_t bytes = ahead_.bytes;
+  for (const ReportRing& ring : rings_) bytes += ring.bytes_between(ahead_.unaired_since, ring.head());
+  return std::min(bytes, share_of(cache_bytes_, kAheadShare));
+}
+
 void CachePolicy::tidy(std::size_t bytes, Instant now) {
   budget_ = bytes;
   bool recoded = recoder_.collect();
@@ -367,7 +377,7 @@ void CachePolicy::tidy(std::size_t bytes, Instant now) {
   for (double& lag : lag_) lag *= std::exp(-cycles);
   flood_.observe(rings_[kFirstSection].received_bytes() + rings_[kOtherSection].received_bytes(), cycles,
                  share_);
-  ahead_bytes_ = own_market_.limit_ahead(layout_.all_groups(), share_of(cache_bytes_, kAheadShare));
+  weigh_ahead();
   recoding_.keep_prices(prices_recoder_, recoding_room());
   cut_reports();
   // A snapshot can still be opened at any version that the ring has.
@@ -488,8 +498,7 @@ void CachePolicy::give_up(Saving saving, std::size_t bytes, Instant now) {
       give_up_holds(kHoldShareOverKeys);
       return shorten(kFirstSection, Keep::kForSnapshots, share_of(share_, kWindowShare));
     case Saving::kKeyPages:
-      evict(only(kKeyGroup), now);
-      return evict_ahead(now);
+      return evict(only(kKeyGroup), now);
     case Saving::kRings:
       for (const Section section : {kOtherSection, kFirstSection}) {
         if (is_over()) rings_[section].release_bytes(true);
@@ -499,7 +508,7 @@ void CachePolicy::give_up(Saving saving, std::size_t bytes, Instant now) {
         if (held_bytes(section) > share_of(share_, kHoldShareOverPackets))
           shorten(section, Keep::kForPagesInFlight, 0);
       }
-      return;
+      return evict_ahead(now);
     case Saving::kLatestReports:
       // Where the models alone pass the bound, a shorter ring would only starve the reads.
       if (models_pass_limit()) return;

@@ -78,8 +78,10 @@ class CachePolicy {
   [[nodiscard]] std::size_t claimed_bytes(OwnMarket::Claim claim) const {
     return claimed_bytes_[static_cast<std::size_t>(claim)];
   }
-  /// What the pages ahead of tapes' followers take, in every group.
-  [[nodiscard]] std::size_t ahead_bytes() const { return ahead_bytes_; }
+  /// What the pages ahead of tapes' followers take, with the reports that make the newest of them.
+  [[nodiscard]] std::size_t ahead_bytes() const;
+  /// Call when a report has opened pages, so that they have room at once.
+  void weigh_ahead();
   /// Pages of keys that are not to be evicted.
   void protect(std::set<PageNumber> key_pages) { protected_ = std::move(key_pages); }
   /// Call with the version of each page or row that comes, so that the ring reaches back far enough for the
@@ -191,7 +193,7 @@ class CachePolicy {
   Duration unheard_{};
   BySection<Duration> mending_{};
   std::array<std::size_t, 3> claimed_bytes_{};
-  std::size_t ahead_bytes_ = 0;
+  OwnMarket::Ahead ahead_;
   Instant weighed_;
   Instant tidied_;
   Instant compacted_;

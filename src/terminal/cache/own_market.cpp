@@ -30,26 +30,30 @@ bool OwnMarket::is_ahead(const KeyRange& keys) const {
   return std::ranges::any_of(ahead_, [&](const KeyRange& range) { return overlap(range, keys); });
 }
 
-std::size_t OwnMarket::limit_ahead(GroupSet groups, std::size_t most_bytes) {
+OwnMarket::Ahead OwnMarket::limit_ahead(GroupSet groups, std::size_t most_bytes) {
   ahead_until_.reset();
-  if (ahead_.empty()) return 0;
-  std::map<std::string, std::size_t> by_first_key;
+  if (ahead_.empty()) return {};
+  std::map<std::string, PageNumber> by_first_key;
   pages_.table(kKeyGroup).each([&](PageNumber page, const CachedPage&) {
-    const KeyRange range = pages_.range_of(page);
-    for (GroupSet left = is_ahead(range) ? groups : 0; left != 0;) {
-      for (const CachedPage& slice : pages_.table(take_lowest(left)).overlapping(page))
-        by_first_key[range.lower] += sizeof slice + slice.size;
-    }
+    if (KeyRange range = pages_.range_of(page); is_ahead(range))
+      by_first_key.emplace(std::move(range.lower), page);
   });
-  std::size_t bytes = 0;
-  for (const auto& [key, size] : by_first_key) {
-    if (bytes + size > most_bytes) {
+  Ahead ahead;
+  for (Bytes scratch; const auto& [key, page] : by_first_key) {
+    if (ahead.bytes >= most_bytes) {
       ahead_until_ = key;
       break;
     }
-    bytes += size;
+    for (GroupSet left = groups; left != 0;) {
+      const GroupIndex group = take_lowest(left);
+      for (const CachedPage& slice : pages_.table(group).overlapping(page)) {
+        ahead.bytes += sizeof slice + slice.size;
+        if (group == kKeyGroup && !slice.suspect && pages_.image(group, slice, scratch).coded.empty())
+          ahead.unaired_since = std::min<Version>(ahead.unaired_since, slice.version);
+      }
+    }
   }
-  return bytes;
+  return ahead;
 }
 
 OwnMarket::Claim OwnMarket::claim_of(PageNumber page) const {

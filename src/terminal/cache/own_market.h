@@ -27,9 +27,12 @@ class OwnMarket {
   /// pages ahead of it are kept as they pass, it moves on by only so many in each turn.
   void read_ahead(std::vector<KeyRange> ranges) { ahead_ = std::move(ranges); }
   [[nodiscard]] bool reads_ahead() const { return !ahead_.empty(); }
+  struct Ahead {
+    std::size_t bytes = 0;
+    Version unaired_since = kNever;  ///< Some have not aired yet, and are made from the reports after this.
+  };
   /// Leaves that claim to the first of their pages, as far as those take `most_bytes` in these groups.
-  /// Returns what they take.
-  std::size_t limit_ahead(GroupSet groups, std::size_t most_bytes);
+  Ahead limit_ahead(GroupSet groups, std::size_t most_bytes);
   /// A page has no claim unless its keys are cached.
   [[nodiscard]] Claim claim_of(PageNumber page) const;
   /// What the pages with a claim take in these groups. One that is not cached counts as the mean of those

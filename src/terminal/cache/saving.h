@@ -30,7 +30,8 @@ enum class Saving : std::uint8_t {
   /// The oldest reports of a long first ring. Few of them touch the keys, so most pages of keys survive.
   kLongRing,
   kKeyPages,
-  /// Every report but the latest, which pages that are on their way will need.
+  /// Every report but the latest, which pages that are on their way will need. Then the pages that tapes'
+  /// followers have yet to read, which the earlier savings leave.
   kRings,
   kLatestReports,
   /// The records of reads that have ended, and models that no page uses.

@@ -93,7 +93,8 @@ Reply dated(Reply live, const Client& client, Duration max_age) {
   return live;
 }
 
-void stream(Client& caller, const Terminal& terminal, Duration interval, const NextUpdate& next) {
+void stream(Client& caller, const Terminal& terminal, Duration interval, const NextUpdate& next,
+            const std::function<bool()>& has_more) {
   const std::stop_token stop = caller.stop_token();
   bool sent_live = false;
   std::uint16_t channels = 0;
@@ -111,6 +112,7 @@ void stream(Client& caller, const Terminal& terminal, Duration interval, const N
       const Instant now = os::local_now();
       sent_live = update->body.starts_with(R"({"state":"live",)");
       due = now + (sent_live ? interval : std::min(interval, kHeartbeat));
+      if (sent_live && has_more && has_more()) due = now;
     }
     caller.send_line(update ? std::move(update->body) : "");
   }

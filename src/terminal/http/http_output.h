@@ -23,7 +23,9 @@ Reply dated(Reply live, const Client& client, Duration max_age);
 
 /// Sends each update as a line, at most one answer in each `interval`, and an empty line in each second
 /// without. The interval is cut short when the terminal goes stale. It ends only by throwing.
-[[noreturn]] void stream(Client& caller, const Terminal& terminal, Duration interval, const NextUpdate& next);
+/// There is no interval after an answer while `has_more` says that the next is ready and cannot be skipped.
+[[noreturn]] void stream(Client& caller, const Terminal& terminal, Duration interval, const NextUpdate& next,
+                         const std::function<bool()>& has_more = nullptr);
 
 /// In Prometheus's text format.
 std::string metrics_text(const TerminalStatus& status, std::size_t open_calls, const TokenUses& uses);

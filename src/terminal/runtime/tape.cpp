@@ -95,6 +95,8 @@ struct Tape::Inner {
       answer.table.set_key(row, ids[news->first + row].text());
     }
     answer.more = answer.more || news->first + news->count < held.rows();
+    // A window that was halved for want of room grows again once it is more than enough.
+    if (!answer.more && held.rows() < limit / 2) limit = std::min(2 * limit, kMostEntriesAtOnce);
     if (answer.more || held.rows() >= kMostEntriesGivenAgain) renew_watch(true);
     return TapeUpdate{.progress = {.records_held = news->count, .records_wanted = news->count},
                       .answer = std::move(answer),

@@ -24,7 +24,7 @@ struct FollowTape {
   bool follow = false;
   bool json = false;
   bool csv = false;
-  std::size_t columns = 0;  ///< Of the CSV's header, once that has been printed.
+  TextRow header;  ///< Of the CSV, once that has been printed.
   /// The silent publishers and the closed markets, as last told.
   std::pair<std::vector<std::string>, std::vector<ClosedMarket>> standing_still;
 
@@ -67,20 +67,21 @@ struct FollowTape {
     if (!text.empty()) print(text);
   }
 
-  /// Its columns stay those of its header, though the schema may grow.
+  /// Its columns stay those of its header, though a restore or a rebuild may give the feed other fields.
   std::string csv_of(const Answer& answer) {
-    const std::size_t first = forms::first_value(answer);
     std::string text;
-    if (columns == 0) {
-      TextRow header = forms::header_of(answer);
+    if (header.empty()) {
+      header = forms::header_of(answer);
       header.front() = "id";
-      columns = header.size();
       forms::add_row(text, header);
     }
+    std::vector<std::size_t> places;
+    for (const std::string& name : std::span(header).subspan(1))
+      places.push_back(std::ranges::find(answer.fields, name, &FieldInfo::name) - answer.fields.begin());
     for (const Record& record : answer.records) {
       TextRow row = {record.key};
-      for (const Cell& cell : std::span(record.cells).subspan(first)) row.push_back(to_text(cell));
-      row.resize(columns);
+      for (const std::size_t place : places)
+        row.push_back(place < record.cells.size() ? to_text(record.cells[place]) : "");
       forms::add_row(text, row);
     }
     return text;
