@@ -69,9 +69,9 @@ def test_a_seat_gets_no_key_that_a_split_after_the_backup_took_from_it(make_feed
         await_reading(daemon, [100, "not_entitled", 30000])
 
 
-def refusal_of_a_write(server):
+def refusal_of_a_write(server, key="K0001"):
     try:
-        server.redis().hset("K0001", "volume", 1)
+        server.redis().hset(key, "volume", 1)
     except redis.ResponseError as error:
         return str(error)
     return ""
@@ -91,12 +91,21 @@ def test_a_feed_takes_no_write_once_a_server_that_its_restore_overlooked_answers
     wait_until(feed.healthy, "the restored feed")
     start(feed.servers[3])
     wait_until(lambda: "later list" in str(restored[0].status().get("problems")), "the problem")
-    wait_until(lambda: all("later list" in refusal_of_a_write(each) for each in restored), "refusals", 10)
+    acknowledged = []
+
+    def refuses(server):
+        key = f"LATE{len(acknowledged)}"
+        if not (refusal := refusal_of_a_write(server, key)):
+            acknowledged.append(key)
+        return "later list" in refusal
+
+    wait_until(lambda: all(map(refuses, restored)), "refusals", 10)
     assert all(refusal_of_a_write(server) for server in restored * 4)
 
     later = back_up(feed, tmp_path / "later")
     kestrel("restore", "--config", feed.servers[3].config, later, "--key-serial", 1, *PLAIN)
     wait_until(lambda: not refusal_of_a_write(feed.servers[3]), "a write")
+    assert all(feed.servers[3].redis().hget(key, "volume") == "1" for key in acknowledged)
 
 
 def watch(server, token):

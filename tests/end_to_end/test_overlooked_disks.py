@@ -266,7 +266,10 @@ def test_replace_fails_if_too_few_would_be_left_to_take_the_server_off(make_feed
     wait_until(lambda: feed.servers[0].status().get("version", 0) > shared + 10, "the two to commit alone")
     restore = ("restore", "--config", feed.servers[2].config, tmp_path / "backup", "--confirm-off")
     feed.kill()
-    kestrel(*restore, "s1,s2,s4,s5")
+    for server in feed.servers[3:]:
+        server.start()
+        wait_until(server.status, "its start")
+    kestrel(*restore, "s1,s2")
     check_asks(feed, "two histories")
 
 

@@ -7,7 +7,7 @@
 
 namespace kestrel::cluster {
 
-/// It answers no call, so the server still counts as silent.
+/// It gives no status, so the server still counts as silent.
 class ListListener {
  public:
   /// Throws InputError if the supervisor's port is taken.
@@ -16,7 +16,7 @@ class ListListener {
   ListListener& operator=(const ListListener&) = delete;
   ~ListListener();
 
-  /// The latest that a supervisor has called with.
+  /// The latest that a supervisor has called with, or that a restore has found this server in.
   [[nodiscard]] config::ServerList heard() const;
 
  private:

@@ -4,6 +4,7 @@
 #include <numeric>
 #include <random>
 
+#include "server/cluster/disk_rule.h"
 #include "server/cluster/roster.h"
 #include "server/cluster/silent_voters.h"
 #include "server/cluster/test_cluster.h"
@@ -64,6 +65,13 @@ void write_for(TestCluster& cluster, Claims& claims, Duration span) {
   }
 }
 
+void expect_at_most_one_voter_besides(std::size_t emptied, const MemberStatuses& statuses) {
+  const auto is_read = [](const auto& each) { return each && each->phase == Phase::kSurveyed; };
+  const std::optional<std::size_t> best = best_log(statuses);
+  if (!best || !std::ranges::all_of(statuses, is_read)) return;
+  EXPECT_LE(ServerSet(statuses[*best]->voters.latest).reset(emptied).count(), 1) << "the stop is needless";
+}
+
 /// The last voter of three servers is not trusted beside an emptied disk, if it has restarted. Only then does
 /// an operator act, as the status advises.
 bool heals(TestCluster& cluster, std::optional<std::size_t> emptied) {
@@ -76,6 +84,7 @@ bool heals(TestCluster& cluster, std::optional<std::size_t> emptied) {
     if (!cluster.runs(*emptied)) {
       roster.go_on_without(name);
     } else if (status && status->description.find("If none is, stop " + name) != std::string::npos) {
+      expect_at_most_one_voter_besides(*emptied, roster.statuses());
       cluster.stop(*emptied);
     }
     return roster.has_quorum();

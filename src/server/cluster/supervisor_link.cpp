@@ -350,6 +350,13 @@ void SupervisorLinks::ask_through_others(MemberStatuses& statuses) {
   }
 }
 
+bool SupervisorLinks::show_saved_list(std::size_t server, const config::ServerList& saved) {
+  supervision::Request request = links_[server].envelope;
+  request.set_saved_list(config::encode_server_list(saved));
+  const auto answer = etcd_log::call(*links_[server].stub, &Stub::Ask, request, kAskTimeout);
+  return answer && answer->takes_saved_list();
+}
+
 std::optional<Lineage> SupervisorLinks::recall_lineage(std::size_t server) {
   const auto known =
       etcd_log::call(*links_[server].stub, &Stub::RecallLineage, links_[server].envelope, kChangeTimeout);

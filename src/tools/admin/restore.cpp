@@ -115,6 +115,7 @@ void Restoration::ask_servers(const config::ServerList& saved, bool is_dry_run) 
     // As this server would at its start, since one that has not heard of it refuses its certificate.
     if (list.revision == own_revision && !is_dry_run) links.announce(settings);
     statuses_ = links.ask_all(cluster::kSilenceTimeout);
+    if (list == saved && !is_dry_run) end_waits_for_moves(saved);
     for (const std::optional<cluster::MemberStatus>& status : statuses_) {
       if (status && status->list.revision > list.revision) list = status->list;
     }
@@ -125,6 +126,18 @@ void Restoration::ask_servers(const config::ServerList& saved, bool is_dry_run) 
       throw InputError(config_.name + " is no longer among the feed's servers. Run this on one of them");
     config_.servers = list.servers;
     config_.servers_revision = list.revision;
+  }
+}
+
+/// Once every disk is lost, only the backup knows that the moves in the servers' bundles have been made.
+void Restoration::end_waits_for_moves(const config::ServerList& saved) {
+  std::vector<std::size_t> starting;
+  for (std::size_t server = 0; server < statuses_.size() && saved.revision > 0; ++server) {
+    if (!statuses_[server] && links_.value().show_saved_list(server, saved)) starting.push_back(server);
+  }
+  for (const std::size_t server : starting) {
+    holds_within(kResumePatience, config_.servers[server].name + " to start",
+                 [&] { return (statuses_[server] = links_->ask(server)).has_value(); });
   }
 }
 
@@ -456,7 +469,7 @@ Lineage Restoration::begin(SettledState& settled) {
   // An earlier restore's permit would keep this server out.
   if (majority_answers() && own_disk_) own_disk_->drop_permit();
   own_disk_.reset();
-  return state.lineage;
+  return await_quorum(state.lineage);
 }
 
 void Restoration::stage(const checkpoint::Checkpoint& state) {
@@ -515,9 +528,11 @@ cluster::ServerSet Restoration::yet_to_take(Lineage lineage, const cluster::Memb
   return late;
 }
 
-void Restoration::await_quorum(Lineage lineage) {
+Lineage Restoration::await_quorum(Lineage lineage) {
+  if (!majority_answers()) return lineage;
+  Lineage on_air = lineage;
   std::string awaited;
-  const bool opened = holds_within(kRestartPatience, awaited, [&] {
+  has_quorum_ = holds_within(kRestartPatience, awaited, [&] {
     const cluster::MemberStatuses now = links_.value().ask_all();
     awaited = "a quorum";
     for (const std::size_t server : answering_)
@@ -528,26 +543,28 @@ void Restoration::await_quorum(Lineage lineage) {
       if (statuses_[absent] || now[absent] || !left_out_.empty()) continue;
       for (const std::size_t server : answering_) links_->excuse(server, absent);
     }
+    for (const std::size_t server : answering_) on_air = std::max(on_air, now[server]->branch);
     const auto writers =
         std::ranges::count_if(answering_, [&](std::size_t server) { return now[server]->writes; });
     return std::cmp_greater_equal(writers, cluster::majority_of(now.size() - left_out_.size()));
   });
-  if (!opened) {
-    throw std::runtime_error(
-        "the servers took the restore, but have no quorum yet. `kestrel members` says what each waits for");
-  }
+  return on_air;
 }
 
-std::string Restoration::finish(Lineage lineage) {
+std::string Restoration::finish() {
   if (!majority_answers()) {
-    if (off_.none()) return "Start the server.\n";
+    if (off_.none()) return "Start the server. Like every start, that gives the feed a later lineage.\n";
     return fmt::format(
-        "Start the stopped servers. If {} may have gone on alone with an earlier history, all wait and ask "
+        "Start the stopped servers. Like every start, that gives the feed a later lineage. If {} may have "
+        "gone on alone with an earlier history, all wait and ask "
         "for "
         "this command again.\n",
         names_of(off_));
   }
-  await_quorum(lineage);
+  if (!has_quorum_) {
+    throw std::runtime_error(
+        "the servers took the restore, but have no quorum yet. `kestrel members` says what each waits for");
+  }
   bool on_air = false;
   holds_within(kRestartPatience, "a monitor to hear the air", [&] {
     const std::vector<status::Report> reports = status::gather_reports(config_);

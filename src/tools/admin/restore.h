@@ -45,14 +45,15 @@ class Restoration {
   /// after that backup.
   void require_known_revocations(const checkpoint::Checkpoint& backup) const;
 
-  /// Gives the servers that state under a new lineage, and gives that lineage once it is on their disks. An
+  /// Gives the servers that state under a new lineage, and gives the one that airs, if enough run. An
   /// InputError leaves everything unchanged. Any other error says what has changed.
   Lineage begin(SettledState& settled);
   /// Waits for the feed to go on, if enough servers run. Gives lines that say what is left to do.
-  [[nodiscard]] std::string finish(Lineage lineage);
+  [[nodiscard]] std::string finish();
 
  private:
   void ask_servers(const config::ServerList& saved, bool is_dry_run);
+  void end_waits_for_moves(const config::ServerList& saved);
   [[nodiscard]] std::vector<Memory> recall() const;
   [[nodiscard]] checkpoint::Checkpoint salvage_stopped();
   [[nodiscard]] bool is_stopped_here() const;
@@ -70,7 +71,7 @@ class Restoration {
   void require_key_everywhere(std::uint32_t current) const;
   void deliver(const cluster::RestoreOrder& order);
   [[nodiscard]] cluster::ServerSet yet_to_take(Lineage lineage, const cluster::MemberStatuses& now) const;
-  void await_quorum(Lineage lineage);
+  [[nodiscard]] Lineage await_quorum(Lineage lineage);
 
   settings::ServerConfig config_;
   std::optional<cluster::SupervisorLinks> links_;  ///< Empty while the bundle has no certificates.
@@ -83,6 +84,7 @@ class Restoration {
   std::vector<std::uint64_t> stops_;
   std::vector<std::size_t> halted_;  ///< Those that wrote until stop_and_salvage().
   bool has_stopped_ = false;
+  bool has_quorum_ = false;
   cluster::ServerSet off_;                      ///< Without this server.
   std::optional<cluster::LogFolder> own_disk_;  ///< If this server is stopped, and has a log folder.
   bool is_for_one_site_ = false;                ///< As `survive` is, whose other site must be emptied.

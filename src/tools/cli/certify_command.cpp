@@ -1,6 +1,7 @@
 // `kestrel certify`: makes the TLS files for a server or an archive, or for all servers under a new
 // authority.
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include "base/os/file.h"
 #include "server/cluster/archive_certificate.h"
@@ -8,10 +9,21 @@
 #include "tools/admin/archive_bundle.h"
 #include "tools/admin/certifier.h"
 #include "tools/admin/create_feed.h"
+#include "tools/admin/server_changes.h"
 #include "tools/cli/subcommand.h"
 
 namespace kestrel::cli {
 namespace {
+
+/// A bundle that is kept offline does not hear of moves.
+std::vector<settings::ServerAddress> present_servers(const settings::ServerConfig& config) {
+  try {
+    return admin::ServerChange(config).list().servers;
+  } catch (const admin::NobodyAnswers& silence) {
+    spdlog::warn("{}, so these settings must name the servers as they are now", silence.what());
+    return config.servers;
+  }
+}
 
 struct Certify {
   std::string host;
@@ -50,7 +62,7 @@ struct Certify {
       const settings::ServerConfig config = settings::load_server_config(config_file);
       if (!config.tls) throw InputError(config_file.string() + " is of a feed without TLS");
       certifier.follow(*config.tls);
-      if (renews) return renew(certifier, config.servers);
+      if (renews) return renew(certifier, present_servers(config));
     }
     certifier.certify(host).write(folder);
     fmt::print("Wrote the TLS files for {} to {}\n", host, folder.string());
@@ -63,7 +75,7 @@ struct Certify {
   }
 
   [[nodiscard]] int certify_archive(const settings::ServerConfig& config) const {
-    admin::ArchiveBundle bundle{config.feed, config.servers};
+    admin::ArchiveBundle bundle{config.feed, present_servers(config)};
     if (config.tls) {
       admin::Certifier certifier = authority();
       certifier.follow(*config.tls);

@@ -122,7 +122,7 @@ struct Recover {
         restoration.settle(std::move(found.state), admin::Past::kMayBeLost, flags.word(config, file));
     const Lineage lineage = restoration.begin(settled);
     fmt::print("Recovered as lineage {}.\n{}", lineage, settled.lines);
-    fmt::print("{}", restoration.finish(lineage));
+    fmt::print("{}", restoration.finish());
     return 0;
   }
 };

@@ -10,6 +10,14 @@
 namespace kestrel::cli {
 namespace {
 
+/// A backup cannot know whether the releases that it offers have been withdrawn since. Gives a line to print.
+std::string withdraw_releases(store::ChannelStores& store) {
+  Schema schema = store.schema();
+  if (std::exchange(schema.releases, "").empty()) return "";
+  store.extend_schema(schema);
+  return "The feed offers no release to its sites until you send one again.\n";
+}
+
 struct Restore {
   std::string config_file;
   std::string backup_file;
@@ -39,8 +47,10 @@ struct Restore {
         fmt::format("{} records at version {}", backup.store.record_count(), backup.store.version());
     admin::Restoration restoration(config, flags.confirmed_off(), config::decode_server_list(backup.servers),
                                    dry_run);
+    const std::string withdrawn = withdraw_releases(backup.store);
     admin::SettledState settled = restoration.settle(
         std::move(backup), rehearsal ? admin::Past::kOfAnotherFeed : admin::Past::kMayBeLost, word);
+    settled.lines += withdrawn;
     if (!rehearsal && !certificates_confirmed) restoration.require_known_revocations(settled.state);
     fmt::print("{}", restoration.describe());
     if (dry_run) {
@@ -49,7 +59,7 @@ struct Restore {
     }
     const Lineage lineage = restoration.begin(settled);
     fmt::print("Restored {}, as lineage {}. Later updates are gone.\n{}", held, lineage, settled.lines);
-    fmt::print("{}", restoration.finish(lineage));
+    fmt::print("{}", restoration.finish());
     return 0;
   }
 };

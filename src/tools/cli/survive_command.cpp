@@ -123,7 +123,7 @@ struct SiteCommand {
   static void go_on(admin::Restoration& restoration, admin::SettledState& settled) {
     const Lineage lineage = restoration.begin(settled);
     fmt::print("The new lineage is {}. Publishers must open new runs.\n{}", lineage, settled.lines);
-    fmt::print("{}", restoration.finish(lineage));
+    fmt::print("{}", restoration.finish());
   }
 };
 
