@@ -54,7 +54,8 @@ def write_lines(path, lines):
 
 def update(draw, at_ms):
     keys = draw.sample(KEYS, 6)
-    values = {"px": f"{draw.randrange(10**6)}e-2", "blob": draw.randbytes(16).hex(), "seen": str(at_ms)}
+    seen = (1_790_000_000_000 + at_ms) * 10**6
+    values = {"px": f"{draw.randrange(10**6)}e-2", "blob": draw.randbytes(16).hex(), "seen": str(seen)}
     values |= {"parent": draw.choice(KEYS), "note": draw.choice(["", 'é, "quoted"\n', " x "])}
     changes = {key: dict(draw.sample(sorted(values.items()), 2)) for key in keys[1:]}
     return {"at_ms": at_ms, "set": changes, "delete": keys[:1]}

@@ -24,9 +24,12 @@ def test_hset_takes_what_a_file_may_hold_and_tables_print_it_as_a_time(make_feed
     for n, text in enumerate(SPELLINGS):
         client.hset(f"set{n}", "at", text)
         assert client.hget(f"set{n}", "at") == client.hget(f"loaded{n}", "at"), text
-    for bad in ["2025-02-30", "2025-02-24T25:00", "24/02/2025", "9999-01-01"]:
+    for bad in ["2025-02-30", "2025-02-24T25:00", "24/02/2025", "9999-01-01", "20250224", "1740411000"]:
         with pytest.raises(redis.ResponseError, match="ISO 8601"):
             client.hset("set0", "at", bad)
+
+    search = kestrel("read", "--where", "at=20250224", "--config", feed.terminal_config, check=False)
+    assert search.returncode != 0 and "ISO 8601" in search.stderr
 
     read = ["read", "--config", feed.terminal_config, *(f"set{n}" for n in range(len(SPELLINGS)))]
     assert [line.split()[-1] for line in kestrel(*read).stdout.splitlines()[2:]] == list(SPELLINGS.values())

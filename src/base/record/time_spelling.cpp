@@ -10,6 +10,7 @@
 
 #include "base/record/schema_json.h"
 #include "base/record/text.h"
+#include "base/record/utc_text.h"
 
 namespace kestrel {
 inline namespace record {
@@ -178,7 +179,17 @@ void check_format(const std::string& format) {
                   in_quotes(format), fmt::join(kUnits, ", ")));
 }
 
+bool is_doubtful_count(const Field& field, const Value& value) {
+  const auto* count = field.type == FieldType::kTimestamp ? std::get_if<std::int64_t>(&value) : nullptr;
+  return count != nullptr && may_be_another_unit(*count);
+}
+
 }  // namespace
+
+bool may_be_another_unit(std::int64_t nanoseconds) {
+  constexpr std::int64_t kYear = Duration(std::chrono::days(365)).count();
+  return nanoseconds != 0 && nanoseconds > -kYear && nanoseconds < kYear;
+}
 
 bool starts_with_iso_date(std::string_view text) {
   return text.size() >= kDateSize && text[4] == '-' && text[7] == '-';
@@ -254,11 +265,24 @@ std::optional<std::int64_t> TimeSpelling::read_as(std::string format, std::strin
 
 Value parse_published_value(const Schema& schema, FieldIndex index, std::string_view text) {
   const Field& field = schema.fields[index];
-  if (field.type != FieldType::kTimestamp || !starts_with_iso_date(text)) return parse_value(field, text);
+  if (field.type != FieldType::kTimestamp) return parse_value(field, text);
+  if (!starts_with_iso_date(text)) {
+    Value count = parse_value(field, text);
+    if (!is_doubtful_count(field, count)) return count;
+    throw InputError(fmt::format(
+        "field {}: {} nanoseconds would be the time {}. Write it in ISO 8601, as 2027-01-10 or "
+        "2027-01-10T09:30:00Z, or in nanoseconds since 1970, as 1799573400000000000",
+        in_quotes(field.name), in_quotes(text), format_published_value(field, count)));
+  }
   if (const std::optional<std::int64_t> time = TimeSpelling({}, utc_offset_of(schema)).read(text))
     return *time;
   throw InputError(fmt::format("field {}: {} is not a time in ISO 8601, from 1678 to 2261",
                                in_quotes(field.name), in_quotes(text)));
+}
+
+std::string format_published_value(const Field& field, const Value& value) {
+  if (!is_doubtful_count(field, value)) return format_value(field, value);
+  return utc_text(FeedTime(Duration(std::get<std::int64_t>(value))));
 }
 
 }  // namespace record

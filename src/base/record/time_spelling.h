@@ -36,9 +36,16 @@ class TimeSpelling {
 /// The offset that the schema remembers for its files. Never empty.
 [[nodiscard]] std::string utc_offset_of(const Schema& schema);
 
-/// As parse_value, but a timestamp may also be in ISO 8601. One that states no offset from UTC has that of
-/// the schema's files, so that a publisher and a load agree on what it means.
+/// Whether a bare number may mean something else than nanoseconds. A date such as 20270110, a spreadsheet's day
+/// and a count of any longer unit all lie within a year of the start of 1970. Zero is the same in every unit.
+[[nodiscard]] bool may_be_another_unit(std::int64_t nanoseconds);
+
+/// As parse_value, but a timestamp may also be in ISO 8601, and must be so if its number may be of another
+/// unit. One that states no offset from UTC has that of the schema's files, so that a publisher and a load
+/// agree on what it means.
 Value parse_published_value(const Schema& schema, FieldIndex index, std::string_view text);
+/// As format_value, in a spelling that parse_published_value takes.
+std::string format_published_value(const Field& field, const Value& value);
 
 }  // namespace record
 }  // namespace kestrel

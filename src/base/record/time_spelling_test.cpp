@@ -1,6 +1,6 @@
 #include "base/record/time_spelling.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 namespace kestrel {
 namespace {
@@ -47,6 +47,20 @@ TEST(Spelling, TimesAreExact) {
     EXPECT_EQ(india.read(bad), std::nullopt) << bad;
   }
   EXPECT_THROW(TimeSpelling({"dd/mm/yyyy"}, "Z"), InputError);
+}
+
+TEST(Spelling, NoNumberOfAnotherUnitIsPublishedAsNanoseconds) {
+  const Schema schema{.fields = {{"key"}, {"at", FieldType::kTimestamp}, {"count", FieldType::kInt}}};
+  for (const char* number : {"20270110", "46397", "1799573400", "1799573400000", "1799573400000000",
+                             "1.7995734e9", "+20270110093000", "20270110093000123", "-86400"}) {
+    EXPECT_THAT([&] { parse_published_value(schema, 1, number); },
+                testing::ThrowsMessage<InputError>(testing::HasSubstr("ISO 8601")))
+        << number;
+    const Value count = parse_published_value(schema, 2, number);
+    EXPECT_EQ(parse_published_value(schema, 1, format_published_value(schema.fields[1], count)), count);
+  }
+  for (const char* number : {"0", "1799573400000000000", "-315619200000000000", ""})
+    EXPECT_EQ(format_published_value(schema.fields[1], parse_published_value(schema, 1, number)), number);
 }
 
 }  // namespace

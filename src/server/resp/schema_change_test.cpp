@@ -66,7 +66,7 @@ TEST_F(SchemaChange, AnOpenBatchMayUseAFieldThatCameAfterIt) {
 
 TEST_F(SchemaChange, ABatchNamesTheOffsetWithWhichItsTimesWereRead) {
   feed.add_field("at", FieldType::kTimestamp, R"({"utc_offset":"+01:00"})");
-  session.receive("HSET a at 5\nPING\nHSET a at 2030-01-31T16:00:00\nMULTI\nHSET a at 2030-01-31\n");
+  session.receive("HSET a at 0\nPING\nHSET a at 2030-01-31T16:00:00\nMULTI\nHSET a at 2030-01-31\n");
   session.advance();
   ASSERT_EQ(feed.waiting.size(), 2);
   EXPECT_EQ(feed.waiting[0].first.utc_offset, "");

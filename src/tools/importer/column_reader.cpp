@@ -150,12 +150,10 @@ Value ColumnReader::timestamp(std::string_view cell, const Field& field) const {
                      ? "fits no --date-format"
                      : "is neither integer nanoseconds nor ISO 8601: give its --date-format");
   }
-  // A date such as 20250224, a spreadsheet's day number or a count of a longer unit lands there.
-  constexpr std::int64_t kEndOf1970 = 365LL * 86'400 * 1'000'000'000;
   const auto is_exact = [](const std::string& it) {
     return it == "nanoseconds" || it.find('%') != std::string::npos;
   };
-  if (cell.find_first_not_of("0123456789.,") == std::string::npos && *time > 0 && *time < kEndOf1970 &&
+  if (cell.find_first_not_of("0123456789.,", 1) == std::string::npos && may_be_another_unit(*time) &&
       std::ranges::none_of(declared_.date_formats, is_exact))
     refuse(cell, "would be a time in 1970: give its --date-format, such as seconds, %Y%m%d or nanoseconds");
   return *time;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/record/text.h"
+#include "base/record/time_spelling.h"
 #include "server/resp/load_commands.h"
 #include "server/resp/resp_writer.h"
 #include "tools/loader/feed_link.h"
@@ -69,7 +70,7 @@ void BatchText::add_step(std::size_t step) {
   resp::RespWriter out(text_);
   const auto add = [&](FieldIndex field) {
     out.bulk(schema_.fields[field].name);
-    out.bulk(format_value(schema_.fields[field], row[field]));
+    out.bulk(format_published_value(schema_.fields[field], row[field]));
   };
   out.array(4 + 2 * (file_.fields.size() - write.left.count()));
   out.bulk("HSET");
