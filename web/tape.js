@@ -34,6 +34,10 @@ export class TapeView {
     this.#name = name;
   }
 
+  get isEmpty() {
+    return !this.#entries.length;
+  }
+
   /** What a Stream needs. If the text only begins some names, the last word has those as `tapes`. */
   async prepare() {
     if (!this.#position) {

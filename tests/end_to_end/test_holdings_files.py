@@ -140,9 +140,11 @@ def test_the_python_package_values_under_a_portfolios_name(make_feed, tmp_path):
     code = json.loads(value("Symbol,Qty\nK0010,2\n", *options, "--json").stdout)["confirm"]
     assert value("Symbol,Qty\nK0010,2\n", *options, "--confirm", code).returncode == 0
     with Terminal(feed.terminal_config, state_folder=tmp_path / "own") as terminal:
+        same = terminal.portfolio("Symbol,Qty\nK0010,2\n", portfolio="Hedge").value()
+        assert not same.partial and same.totals == {"USD": -20.5}
         later = "Symbol,Qty\nK0010,2\nK0002,2\n"
         named = terminal.portfolio(later, portfolio="Hedge").value()
-        assert not named.partial and named.totals == {"USD": -16}
+        assert named.partial and named.totals == {"USD": -16}
         assert terminal.portfolio(later).value().partial
         assert terminal.portfolio("Symbol,Qty\nK0010,4\n", portfolio="Hedge").value().partial
 

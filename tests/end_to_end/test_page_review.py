@@ -111,17 +111,17 @@ def test_a_short_in_one_portfolio_is_a_question_in_another(page):
 
 def test_a_later_file_gets_the_choices_of_its_name_and_inherits_no_name(page):
     page.open("Symbol,Shares\nAAPL,50\nCASH,700\n", "Check how")
-    page.pick("Line 3", "owed USD")
+    page.pick("Line 3", "cash USD")
     page.name("Fund <b>A")
-    page.confirm("4,300.00")
+    page.confirm("5,700.00")
     page.choose("#holdings", "Symbol,Shares\nAAPL,60\nCASH,700\n")
     page.shows_unconfirmed("6,700.00")
     assert page.is_open("Line 3") and page.find("#portfolio-name").get_attribute("value") == ""
     assert page.find("#portfolio-names option").get_attribute("value") == "Fund <b>A"
     page.name("Fund <b>A")
-    page.shows("5,300.00")
+    page.shows("6,700.00")
     page.reload("saved copy")
-    page.shows("5,300.00")
+    page.shows("6,700.00")
 
 
 def test_two_rows_of_one_symbol_have_an_alias_each(page):
@@ -424,3 +424,38 @@ def test_a_confirmed_layout_keeps_its_encoding_and_a_file_its_currency(page, fee
         assert not terminal.portfolio((tmp_path / "tuesday.csv").read_bytes()).value().partial
         with pytest.raises(library.Refused, match="not UTF-8"):
             terminal.portfolio("Titre,Quantité\nAAPL,1\n".encode("cp1252"))
+
+
+def test_a_name_that_is_given_after_confirming_keeps_the_choices(page):
+    page.open("Named,Late\nAAPL,50\nCASH,700\n", "Check how")
+    page.pick("Line 3", "cash USD")
+    page.pick("Role of Late", "quantity")
+    page.confirm("5,700.00")
+    page.name("Late")
+    page.shows_unconfirmed("5,700.00")
+    assert not page.is_open("Line 3")
+    page.confirm("5,700.00")
+
+
+def test_confirm_takes_a_name_that_was_just_typed(page):
+    page.open("Typed,Shares\nAAPL,50\nCASH,800\n", "Check how")
+    page.pick("Line 3", "cash USD")
+    page.shows_unconfirmed("5,800.00")
+    wait_until(page.find("#confirm").is_enabled)
+    page.find("#portfolio-name").send_keys("Typed")
+    page.find("#confirm").click()
+    page.shows("5,800.00")
+    assert page.find("#portfolio-names option").get_attribute("value") == "Typed"
+
+
+def test_a_skipped_row_is_named_and_asked_about_once_it_is_traded(page):
+    page.open("Traded,Shares\nAAPL,50\nMSFT,10\n", "Check how")
+    page.pick("Line 3", "skip")
+    page.name("Skips")
+    page.wait_for("Skipped: 10 of MSFT")
+    page.confirm("5,000.00")
+    page.choose("#holdings", "Traded,Shares\nAAPL,50\nMSFT,20\n")
+    page.wait_for("Same portfolio: keep the name “Skips”")
+    page.find("#same-portfolio").click()
+    page.wait_for("whose row has changed")
+    assert page.is_open("Line 3")

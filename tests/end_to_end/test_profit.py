@@ -3,12 +3,14 @@
 import csv
 import datetime
 import json
+import subprocess
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 
 import kestrel as library
 import pytest
 
-from harness import ROOT, kestrel, wait_until
+from harness import KESTREL, ROOT, kestrel, wait_until
 from rig.programs import run, running
 from server_rig import answered
 from terminal_daemon import Daemon, behind_a_relay, next_update
@@ -150,3 +152,103 @@ def test_a_sheet_gets_an_error_from_a_stale_terminal_and_a_get_changes_nothing(m
         assert (status, reply["state"]) == (503, "stale")
         urllib.request.urlopen(urllib.request.Request(daemon.url[:-1] + path, method="DELETE")).close()
         assert "no portfolio is saved" in daemon.call(path)[1]["reason"]
+
+
+def split(feed, date):
+    answered(lambda: [feed.redis().hset("A", mapping={"last": 50, "close": 45, "split": date})])
+
+
+def test_the_page_keeps_a_corrected_file_and_offers_its_name_and_date(browser, make_feed, tmp_path):
+    feed = make_feed(schema=SCHEMA, records=MARKET)
+    with Daemon(feed, tmp_path / "daemon") as daemon:
+        browser.get(daemon.url)
+        (page := Page(browser, tmp_path)).wait_until_restored()
+        page.choose("#holdings", "Symbol,Qty\nA,11\n")
+        page.wait_for("1,100.00")
+        split(feed, "2026-01-31T09:00:00Z")
+        page.wait_for("corporate action")
+        page.choose("#holdings", "Symbol,Qty\nA,22\n")
+        wait_until(lambda: "22" in page.find("#rows").text)
+        assert "Nothing has been replaced" not in page.reload("corporate action")
+        page.find("#portfolio-name").send_keys("Desk\t")
+        page.find("#options summary").click()
+        page.find("[name=as_of]").send_keys("2026-01-31 09:00:01\t")
+        page.wait_for("1,100.00")
+        page.choose("#holdings", "Symbol,Qty\nA,24\n")
+        page.wait_for("keep the name “Desk” and the date 2026-01-31 09:00:01")
+        page.reload("corporate action")
+        page.find("#same-portfolio").click()
+        page.wait_for("1,200.00")
+        assert page.find("#portfolio-name").get_attribute("value") == "Desk"
+
+
+def test_a_splits_day_is_a_day_in_any_zone_and_holdings_may_be_of_this_moment(make_feed, tmp_path):
+    feed = make_feed("--utc-offset", "+05:30", schema=SCHEMA, records=MARKET)
+    (held := tmp_path / "held.csv").write_text(HELD)
+    (other := tmp_path / "other.csv").write_text("symbol,last,close,split\n00700,20,21,2026-01-31\n")
+    kestrel("load", other, "--config", feed.servers[0].config, "--utc-offset", "-05:00")
+    split(feed, "2026-01-31")
+    options = "value", held, "--config", feed.terminal_config, "--as-of"
+    stopped = kestrel(*options, "2026-01-31T12:00:00Z", check=False).stdout
+    assert (
+        stopped.count(
+            "action on 2026-01-31. If every quantity allows for its actions, give --as-of 2026-02-01"
+        )
+        == 2
+    )
+    with library.Terminal(feed.terminal_config) as terminal:
+        assert terminal.portfolio(HELD, as_of="2026-02-01").value().totals == {"USD": 400}
+        assert (
+            not terminal.portfolio(HELD, as_of=datetime.datetime.now(datetime.timezone.utc)).value().partial
+        )
+
+
+def test_a_watch_into_a_file_says_what_its_total_lacks(make_feed, tmp_path):
+    rules = SCHEMA["valuation"] | {"status": "state", "normal_status": "open"}
+    schema = SCHEMA | {"fields": [*SCHEMA["fields"], {"name": "state", "type": "text"}], "valuation": rules}
+    feed = make_feed(schema=schema, records="symbol,last,close,state\nA,100,90,halted\n")
+    (held := tmp_path / "held.csv").write_text("Symbol,Qty,Avg Cost\nA,10,0\nB,1,1\n")
+    command = KESTREL, "value", held, "--watch", "--config", feed.terminal_config
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as watch:
+        line = next(line for line in watch.stdout if line.startswith("PARTIAL"))
+        watch.terminate()
+    assert "not valued: B (not in the feed), unusual status: A (halted), no gain: A (its cost of 0" in line
+
+
+def test_no_save_passes_by_the_daemon_that_sheets_fetch_from(make_feed, tmp_path, monkeypatch):
+    feed = make_feed(schema=SCHEMA, records=MARKET)
+
+    def save(name, quantity, *options):
+        (held := tmp_path / f"{name}.csv").write_text(f"Symbol,Qty\nA,{quantity}\n")
+        options = "--portfolio", name, "--save", "--config", feed.terminal_config, *options
+        return kestrel("value", held, *options, check=False)
+
+    with Daemon(feed, tmp_path / "daemon") as daemon:
+        monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path / "trader"))
+        names, address = [f"Fund{number}" for number in range(6)], daemon.url.split("/")[2]
+        for quantity, options in [(100, ["--daemon", address]), (40, [])]:
+            with ThreadPoolExecutor(len(names)) as pool:
+                saves = [pool.submit(save, name, quantity, *options) for name in names]
+            for name, done in zip(names, saves, strict=True):
+                assert done.result().returncode == 0, done.result().stderr
+                assert (
+                    table(daemon, f"/v1/value?portfolio={name}&format=csv")[0]["value"] == f"{quantity}00.00"
+                )
+        assert table(daemon, "/v1/value?portfolio=Fund0&format=csv&decimal_comma=1")[0]["value"] == "4000,00"
+        with library.Terminal(feed.terminal_config) as terminal, pytest.raises(
+            library.Refused, match=address
+        ):
+            terminal.portfolio("A,1\n", portfolio="Fund0", save=True).value()
+    assert "would not reach" in save("Fund0", 1).stderr
+
+
+def test_a_renamed_shares_isin_means_the_listing_that_is_not_dropped(make_feed, tmp_path):
+    rules = SCHEMA["valuation"] | {"identifiers": "isin"}
+    schema = SCHEMA | {"fields": [*SCHEMA["fields"], {"name": "isin", "type": "text"}], "valuation": rules}
+    feed = make_feed(schema=schema, records="symbol,last,isin\nOLD,14,XS1\nNEW,15,XS1\n")
+    with library.Terminal(feed.terminal_config) as terminal:
+        portfolio = terminal.portfolio("ISIN,Qty\nXS1,10\n")
+        assert "ambiguous" in portfolio.value().positions[0].problem
+        answered(lambda: [feed.redis().hset("OLD", "dropped_on", 20260131)])
+        assert wait_until(lambda: portfolio.value().totals) == {"USD": 150}
+        assert not portfolio.value().partial

@@ -95,8 +95,9 @@ def test_http_streams_a_whole_scan_and_says_why_a_pin_aborts(daemon):
     assert [record["key"] for piece in pieces for record in piece["records"]] == KEYS
     assert [piece["more"] for piece in pieces] == [True] * (len(pieces) - 1) + [False]
     assert {(piece["version"], piece["route"]) for piece in pieces} == {(pieces[0]["version"], "held")}
-    status, failure = daemon.call("/v1/read?key=K00001&at_ns=1")
+    status, failure = daemon.call("/v1/read?key=K00001&at_ns=1000000000000000000")
     assert (status, failure["abort_cause"]) == (409, "time_missed")
+    assert daemon.call("/v1/read?key=K00001&at_ns=1799573400")[0] == 400
     assert daemon.call("/v1/read?all=1&key=K00001")[0] == daemon.call("/v1/watch?all=1&prefix=")[0] == 400
 
 

@@ -234,6 +234,12 @@ std::optional<std::int64_t> TimeSpelling::read(std::string_view cell) const {
   return iso.empty() ? std::nullopt : read_as(iso, std::string(cell), 0);
 }
 
+std::int64_t TimeSpelling::with_day_moved(std::int64_t time, const TimeSpelling& there) const {
+  const std::int64_t local = wrapping_add(time, offset().count());
+  if (Duration(local) % std::chrono::days(1) != Duration()) return time;
+  return wrapping_subtract(local, there.offset().count());
+}
+
 bool TimeSpelling::fits(std::string_view cell) const try {
   return read(cell).has_value();
 } catch (const UnknownCentury&) {
@@ -269,10 +275,10 @@ Value parse_published_value(const Schema& schema, FieldIndex index, std::string_
   if (!starts_with_iso_date(text)) {
     Value count = parse_value(field, text);
     if (!is_doubtful_count(field, count)) return count;
-    throw InputError(fmt::format(
-        "field {}: {} nanoseconds would be the time {}. Write it in ISO 8601, as 2027-01-10 or "
-        "2027-01-10T09:30:00Z, or in nanoseconds since 1970, as 1799573400000000000",
-        in_quotes(field.name), in_quotes(text), format_published_value(field, count)));
+    throw InputError(
+        fmt::format("field {}: {} nanoseconds would be the time {}. Write it in ISO 8601, as 2027-01-10 or "
+                    "2027-01-10T09:30:00Z, or in nanoseconds since 1970, as 1799573400000000000",
+                    in_quotes(field.name), in_quotes(text), format_published_value(field, count)));
   }
   if (const std::optional<std::int64_t> time = TimeSpelling({}, utc_offset_of(schema)).read(text))
     return *time;

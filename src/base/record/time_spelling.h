@@ -22,6 +22,10 @@ class TimeSpelling {
   [[nodiscard]] std::optional<std::int64_t> read(std::string_view cell) const;
   /// Whether it is a time, even if its century is unknown.
   [[nodiscard]] bool fits(std::string_view cell) const;
+  /// What UTC is behind the times that state no offset.
+  [[nodiscard]] Duration offset() const { return std::chrono::seconds(offset_seconds_); }
+  /// The start of a day here becomes that of the same day there. Any other time stays.
+  [[nodiscard]] std::int64_t with_day_moved(std::int64_t time, const TimeSpelling& there) const;
 
  private:
   [[nodiscard]] std::optional<std::int64_t> read_as(std::string format, std::string text,
@@ -36,8 +40,9 @@ class TimeSpelling {
 /// The offset that the schema remembers for its files. Never empty.
 [[nodiscard]] std::string utc_offset_of(const Schema& schema);
 
-/// Whether a bare number may mean something else than nanoseconds. A date such as 20270110, a spreadsheet's day
-/// and a count of any longer unit all lie within a year of the start of 1970. Zero is the same in every unit.
+/// Whether a bare number may mean something else than nanoseconds. A date such as 20270110, a spreadsheet's
+/// day and a count of any longer unit all lie within a year of the start of 1970. Zero is the same in every
+/// unit.
 [[nodiscard]] bool may_be_another_unit(std::int64_t nanoseconds);
 
 /// As parse_value, but a timestamp may also be in ISO 8601, and must be so if its number may be of another

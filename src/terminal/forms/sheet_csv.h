@@ -11,9 +11,10 @@ enum class SheetFormat : std::uint8_t {
   kTsv,  ///< For a query that evaluates nothing. Its text is as written.
 };
 
-std::string to_sheet(const Answer& answer, SheetFormat format = SheetFormat::kCsv);
+std::string to_sheet(const Answer& answer, SheetFormat format = SheetFormat::kCsv, char decimal_mark = '.');
 /// The totals come first.
-std::string to_sheet(const valuation::Valuation& valuation, SheetFormat format = SheetFormat::kCsv);
+std::string to_sheet(const valuation::Valuation& valuation, SheetFormat format = SheetFormat::kCsv,
+                     char decimal_mark = '.');
 
 /// Text that a sheet could take for a formula, a number, a date or a truth value becomes a formula that gives
 /// it.

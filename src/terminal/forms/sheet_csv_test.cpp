@@ -39,6 +39,33 @@ TEST(Sheet, HasDatesAsDatesAndAQueryHasNoFormulas) {
   EXPECT_THAT(to_sheet(answer, SheetFormat::kTsv), HasSubstr("\n\"00700\"\t\"2024-09-26\"\t"));
 }
 
+TEST(Sheet, HasNoNumberThatCouldPassForThousands) {
+  using valuation::Amount;
+  const Answer answer{.fields = {{"last", FieldInfo::Type::kDecimal, 3, 1}},
+                      .records = {{"A", true, {Decimal{12'345, 3}}}}};
+  EXPECT_THAT(to_sheet(answer), HasSubstr(R"("A","12.3450",)"));
+  EXPECT_THAT(to_sheet(answer, SheetFormat::kCsv, ','), HasSubstr(R"("A","12,3450",)"));
+  const valuation::Holding holding{
+      .symbol = "A", .quantity = Amount(Decimal{1'001, 3}), .has_quantity = true};
+  const Amount worth(Decimal{12'357'345, 3});
+  const valuation::Valuation valuation{.totals = {{"EUR", worth}},
+                                       .positions = {{.holding = &holding, .price = worth, .value = worth}}};
+  for (const std::string& table : {to_sheet(valuation), to_csv(valuation)}) {
+    EXPECT_THAT(table, HasSubstr(R"("1.0010","12357.3450",,,"12357.3450")"));
+    EXPECT_THAT(table, testing::Not(HasSubstr(R"(.345")")));
+  }
+}
+
+TEST(Sheet, SaysWhatItsTotalLacks) {
+  const valuation::Valuation valuation{.stamp = {.closed_markets = {{"(others)"}}},
+                                       .portfolio = std::make_shared<valuation::Portfolio>(
+                                           valuation::Portfolio{.basis = valuation::Basis::kStandard}),
+                                       .totals = {{"EUR"}},
+                                       .conversions = {{"EUR", "USD"}}};
+  EXPECT_THAT(to_sheet(valuation), HasSubstr(R"("PARTIAL total")"));
+  EXPECT_THAT(to_sheet(valuation), HasSubstr("no rate from EUR to USD; closed markets not yet known"));
+}
+
 TEST(Forms, NoneCallsAKeyOfAnotherChannelAbsent) {
   const Answer answer{
       .stamp = {.version = 7},

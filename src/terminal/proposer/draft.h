@@ -70,6 +70,8 @@ void draft_repeats(Draft& draft);
 void doubt_signs(Draft& draft);
 /// Asks where the figures of a column that is not read no longer mean what they seem to elsewhere.
 void doubt_unread_columns(Draft& draft);
+/// Asks about each role that was chosen while it could change no row, once it does.
+void doubt_untried_columns(Draft& draft);
 /// Asks about a decimal mark or a rate that the checks found in doubt.
 void doubt_figures(Draft& draft);
 valuation::Proposal describe(Draft& draft);

@@ -170,6 +170,14 @@ void doubt_figures(Draft& draft) {
   }
 }
 
+void doubt_untried_columns(Draft& draft) {
+  for (const auto& [table, number] : columns_on_trial(draft.layout, draft.sheet, *draft.reading)) {
+    const std::string id = draft.column_id(table, number);
+    draft.layout.tables[table].columns[number].open = !draft.used.contains(id);
+    draft.reasons[id] = "its role was chosen while that changed no row, and now it does";
+  }
+}
+
 void draft_tables(Draft& draft) {
   // A layout that fits needs no cells looked up.
   if (!draft.layout.tables.empty()) draft.reread();
@@ -195,6 +203,7 @@ void draft_tables(Draft& draft) {
         take_roles(draft, tables[number], steered_columns(draft, tables[number]));
     if (number >= first_new) {
       guess_roles(tables[number], fixed, bodies[number], lookup.value());
+      give_standard_costs(tables[number], false);
       doubt_further_table(tables[number], fixed, has_holdings);
     }
     // An answer changes its own column, and leads to no guess about another.

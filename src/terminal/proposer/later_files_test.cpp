@@ -45,8 +45,9 @@ TEST(Signs, NorTheFirstAfterZeros) {
   Desk desk;
   ASSERT_EQ(desk.confirm("Ticker,Bought,Sold / AAA,100,0", {{"Bought", "quantity"}, {"Sold", "subtract"}}),
             "1000 USD");
-  EXPECT_EQ(desk.value("Ticker,Bought,Sold / AAA,100,10"), "900 USD");
   EXPECT_EQ(desk.confirm("Ticker,Bought,Sold / AAA,100,-10"), "'line 2' is still open");
+  EXPECT_EQ(desk.value("Ticker,Bought,Sold / AAA,100,10"), "unconfirmed 900 USD");
+  EXPECT_THAT(desk.open(), ElementsAre("Sold"));
 }
 
 TEST(Signs, ADebtMayTurnToCredit) {

@@ -1,5 +1,8 @@
 // An answer about one portfolio holds for its later files, and gives no other its total.
+#include <fmt/ranges.h>
 #include <gmock/gmock.h>
+
+#include <random>
 
 #include "expected_failure.h"
 #include "terminal/proposer/test_desk.h"
@@ -106,7 +109,7 @@ TEST(Portfolios, AMinusOnANegativeRowNegatesNoLaterPositiveOne) {
 TEST(Portfolios, AShortWithNoMarkIsAskedAboutAfterEachTradeInIt) {
   Desk desk = named_desk();
   ASSERT_EQ(desk.confirm("Symbol,Qty / AAA,30 / BBB,5", {{"line 3", "minus"}}), "200 USD");
-  EXPECT_EQ(desk.value("Symbol,Qty / AAA,40 / BBB,5"), "300 USD");
+  EXPECT_EQ(desk.value("Symbol,Qty / BBB,5 / AAA,30"), "200 USD");
   EXPECT_EQ(desk.confirm("Symbol,Qty / AAA,30 / BBB,7"), "'line 3' is still open");
   EXPECT_EQ(desk.confirm("Symbol,Qty / AAA,30 / BBB,7", {{"line 3", "count"}}), "440 USD");
   EXPECT_EQ(desk.value("Symbol,Qty / AAA,30 / BBB,5"), "400 USD");
@@ -116,8 +119,148 @@ TEST(Portfolios, AShortWithNoMarkIsNotKeptForALongOfTheSameQuantity) {
   Desk desk = named_desk();
   ASSERT_EQ(desk.confirm("Symbol,Qty / AAA,30 / BBB,5", {{"line 3", "minus"}}), "200 USD");
   // A trade in AAA gives the same file whether BBB is still short, or was closed and bought long.
-  const std::string total = desk.value("Symbol,Qty / AAA,40 / BBB,5");
-  expect_failure("still a short", [&] { EXPECT_NE(total, "300 USD") << "it is still a short"; });
+  const std::string later = "Symbol,Qty / AAA,40 / BBB,5";
+  EXPECT_EQ(desk.confirm(later), "'line 3' is still open");
+  EXPECT_EQ(desk.confirm(later, {{"line 3", "minus"}}), "300 USD");
+  EXPECT_EQ(desk.confirm(later + " / T,1", {{"line 3", "count"}}), "520 USD");
+  EXPECT_EQ(desk.value(later), "500 USD");
+}
+
+TEST(Portfolios, ARoleThatChangedNoRowIsAskedAboutOnceItDoes) {
+  for (const auto& [role, unseen] : {std::pair("subtract", "0"),
+                                     {"subtract", "-2"},
+                                     {"quantity", "-2"},
+                                     {"quantity", ""},
+                                     {"free", "0"},
+                                     {"free", ""},
+                                     {"multiplier", ""},
+                                     {"cost", ""}}) {
+    for (const char* later_name : {"book", "another"}) {
+      SCOPED_TRACE(fmt::format("{} of '{}' for {}", role, unseen, later_name));
+      Desk desk = named_desk();
+      const std::string start = "Instr,Pos,Lent,Px / AAA,10,";
+      desk.confirm(start + unseen + ",10", {{"Pos", "quantity"}, {"Lent", role}, {"Px", "price"}});
+      ASSERT_FALSE(desk.last.partial());
+      desk.file.portfolio = later_name;
+      desk.value(start + unseen + ",11");
+      EXPECT_FALSE(desk.last.partial());
+      EXPECT_EQ(desk.confirm(start + "1,10"), "'Lent' is still open");
+      desk.confirm(start + "1,10", {{"Lent", role}, {"line 2", "count"}});
+      ASSERT_FALSE(desk.last.partial());
+      desk.file.portfolio = "a third";
+      desk.value(start + "1,11");
+      EXPECT_FALSE(desk.last.partial());
+    }
+  }
+}
+
+TEST(Portfolios, AChoiceOnARowOfNoQuantityIsAskedAboutOnceItHasOne) {
+  for (const Answers& answers : {Answers{{"St:x", "minus"}},
+                                 {{"St:x", "skip"}},
+                                 {{"St:x", "times 100"}},
+                                 {{"St:x", "count"}, {"line 3", "skip"}},
+                                 {{"St:x", "count"}, {"line 3", "times 100"}}}) {
+    Desk desk = named_desk();
+    Answers all = answers;
+    all.insert({{"Pos", "quantity"}, {"Px", "price"}, {"St", "listed"}, {"St:y", "count"}});
+    ASSERT_EQ(desk.confirm("Instr,Pos,St,Px / AAA,10,y,10 / BBB,0,x,20", all), "100 USD");
+    EXPECT_THAT(desk.confirm("Instr,Pos,St,Px / AAA,10,y,10 / BBB,5,x,20"), HasSubstr("is still open"));
+  }
+}
+
+TEST(Portfolios, ASkippedSecurityIsNamedAndAskedAboutAfterATradeInIt) {
+  Desk desk = named_desk();
+  ASSERT_EQ(desk.confirm("Symbol,Qty / AAA,10 / BBB,5", {{"line 3", "skip"}}), "100 USD");
+  EXPECT_EQ(desk.value("Symbol,Qty / AAA,20 / BBB,5"), "200 USD");
+  EXPECT_THAT(desk.last.portfolio->skipped_holdings, ElementsAre("5 of BBB"));
+  EXPECT_EQ(desk.confirm("Symbol,Qty / AAA,20 / BBB,6"), "'line 3' is still open");
+}
+
+/// Sections of longs and shorts, of which some are empty or left out.
+struct Sections {
+  struct Section {
+    std::string title;
+    int sign = 1;
+  };
+  std::string text;
+  std::map<std::string, std::string> right;  ///< The choice on each title.
+  std::vector<std::string> empty;            ///< The questions on those with no rows.
+  int total = 0;
+
+  Sections(std::span<const Section> sections, bool has_titles_above, std::mt19937& dice) {
+    std::vector<std::string> lines;
+    bool has_header = !has_titles_above;
+    if (has_header) lines.emplace_back("Instr,Pos");
+    const std::size_t filled = dice() % sections.size();
+    for (std::size_t number = 0; number < sections.size(); ++number) {
+      const bool has_rows = number == filled || dice() % 3 == 0;
+      if (!has_rows && dice() % 3 == 0) continue;
+      lines.push_back(sections[number].title);
+      const std::string id = fmt::format("line {}", lines.size());
+      right[id] = sections[number].sign < 0 ? "minus below" : "count below";
+      if (!has_rows) empty.push_back(id);
+      if (!has_rows) continue;
+      if (!std::exchange(has_header, true)) lines.emplace_back("Instr,Pos");
+      const auto [key, price] =
+          std::array{std::pair("AAA", 10), std::pair("BBB", 20), std::pair("KO", 60)}.at(number);
+      const int quantity = 1 + static_cast<int>(dice() % 9);
+      lines.push_back(fmt::format("{},{}", key, quantity));
+      total += sections[number].sign * price * quantity;
+    }
+    text = fmt::to_string(fmt::join(lines, " / "));
+  }
+};
+
+TEST(Portfolios, NoMistakeOnAnEmptySectionGivesALaterFileAWrongTotal) {
+  std::mt19937 dice(1);
+  int complete = 0;
+  for (int story = 0; story < 400; ++story) {
+    std::vector<Sections::Section> kinds = {{"Alpha", 1}, {"Omega", -1}, {"Gamma", 1}};
+    std::ranges::shuffle(kinds, dice);
+    const bool has_titles_above = dice() % 2 == 0;
+    Desk desk = named_desk();
+    std::string past;
+    for (int day = 0; day < 4; ++day) {
+      Sections file(kinds, has_titles_above, dice);
+      const std::string right = fmt::format("{} USD", file.total);
+      const std::string total = desk.value(file.text);
+      past += "\n" + file.text;
+      if (!desk.last.partial()) {
+        ++complete;
+        ASSERT_EQ(total, right) << past;
+        continue;
+      }
+      // Its owner checks each total, and so makes only the mistakes that leave it right.
+      Answers answers = file.right;
+      for (const std::string& id : file.empty)
+        answers[id] = std::array{"skip", "minus below", "count below"}.at(dice() % 3);
+      if (desk.value(file.text, answers) != "unconfirmed " + right) answers = file.right;
+      past += fmt::format(" {}", fmt::join(answers, " "));
+      desk.confirm(file.text, answers);
+    }
+  }
+  EXPECT_GT(complete, 50);
+}
+
+TEST(Portfolios, NoneTakesTheGainOfTheStandardFormatFromAnother) {
+  const auto gain_of = [](const Desk& desk) {
+    return desk.last.totals.at(0).profit.gain.value_or(Amount()).text();
+  };
+  Desk desk = named_desk();
+  ASSERT_EQ(desk.confirm("Symbol,Qty,Avg Cost / AAA,10,9 / AAA,5,8", {{"repeats", "add"}}), "150 USD");
+  EXPECT_EQ(gain_of(desk), "20");
+  for (const char* role : {"free", "cost", "contract cost"}) {
+    desk.file.portfolio = role;
+    ASSERT_EQ(desk.confirm("Symbol,Qty,Avg Cost / AAA,10,9", {{"Avg Cost", role}}), "100 USD") << role;
+    desk.file.portfolio = "another";
+    EXPECT_EQ(desk.value("Symbol,Qty,Avg Cost / BBB,10,15"), "200 USD") << role;
+    EXPECT_EQ(gain_of(desk), "50") << role;
+  }
+  EXPECT_EQ(desk.value("Symbol,Qty,Cost Basis / BBB,-10,-250"), "-200 USD");
+  EXPECT_EQ(gain_of(desk), "50");
+  ASSERT_EQ(desk.confirm("Instr,Pos,Paid (USD) / SAP,1,190", {{"Pos", "quantity"}, {"Paid (USD)", "cost"}}),
+            "200 EUR");
+  EXPECT_EQ(desk.last.positions.at(0).holding->cost_doubt, "its cost is in USD, and its price in EUR");
 }
 
 TEST(Portfolios, ASignThatTheFileLacksHoldsOnlyForTheAmountThatWasShown) {
@@ -132,7 +275,7 @@ TEST(Portfolios, ASignThatTheFileLacksHoldsOnlyForTheAmountThatWasShown) {
       return fmt::format("Symbol,Qty,Value / CCC,{},{} / {}\n", shares, 100 * shares, line);
     };
     ASSERT_EQ(desk.confirm(file(10, 300), {{"line 3", choice}}), "700 USD");
-    EXPECT_EQ(desk.value(file(20, 300)), "1700 USD");
+    EXPECT_EQ(desk.value(file(20, 300)), "unconfirmed 1700 USD");
     EXPECT_EQ(desk.value(file(10, 200)), "unconfirmed 800 USD");
     EXPECT_THAT(desk.open(), ElementsAre("line 3"));
     EXPECT_EQ(desk.confirm(file(10, 200), {{"line 3", choice}}), "800 USD");
@@ -337,7 +480,8 @@ TEST(Portfolios, EachNameKeepsItsChoicesThroughTrades) {
   const std::string tomorrow = "Symbol,Qty / CASH,9 / KO,1 / BBB,5";
   ASSERT_EQ(as("Hedge").confirm(today, {{"line 3", "minus"}, {"line 4", "cash USD"}}), "207 USD");
   ASSERT_EQ(as("../Pensión").confirm(today, {{"line 3", "count"}, {"line 4", "cash EUR"}}), "400 USD; 7 EUR");
-  EXPECT_EQ(as("Hedge").value(tomorrow), "-31 USD");
+  EXPECT_EQ(as("Hedge").value(tomorrow), "unconfirmed -31 USD");
+  EXPECT_THAT(desk.open(), ElementsAre("line 4"));
   EXPECT_EQ(as("../Pensión").value(tomorrow), "160 USD; 9 EUR");
   for (const char* name : {"Hegde", ""}) {
     as(name).value(today);

@@ -84,6 +84,7 @@ Proposal propose(FileReader& reader, const Layout& base, const Choices& choices)
   reconcile_rows(draft);
   draft.reread();
   doubt_figures(draft);
+  doubt_untried_columns(draft);
   remember(draft);
   join_choices_on_rows_alike(draft);
   return describe(draft);

@@ -45,8 +45,13 @@ TEST(Confirming, AnOrdinaryFileTakesOneStepAndTomorrowsNone) {
                                  {"line 1", "skip"},
                                  {"line 2", "skip"}}),
             "200 USD");
-  EXPECT_EQ(desk.value("eod positions 2027-01-08\r\n\r\nPAPIER;ANTAL;SECTOR;GAIN\r\nCCC;1,5;tech;-3\r\n"),
-            "150 USD");
+  EXPECT_EQ(
+      desk.value(
+          "eod positions 2027-01-08\r\nMAIN BOOK\r\n\r\nPAPIER;ANTAL;SECTOR;GAIN\r\nCCC;1,5;tech;-3\r\n"),
+      "150 USD");
+  // The first line may have been the title of an empty section.
+  EXPECT_EQ(desk.confirm("EOD Positions 2027-01-08 / Papier,Antal,Sector,Gain / AAA,10,Tech,1"),
+            "'line 1' is still open");
   EXPECT_EQ(desk.value("Papier,Antal,Sector,Gain / AAA,10,Sold,1"), "unconfirmed 100 USD");
   EXPECT_THAT(desk.last.portfolio->assumed,
               ElementsAre("Line 2: 'Sold' is new under 'Sector'.", HasSubstr("'Sold'")));

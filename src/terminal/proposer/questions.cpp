@@ -137,7 +137,7 @@ class Describer {
     const bool holds_symbols = draft_.layout.tables[table].find(Role::kSymbol).has_value();
     std::vector<std::string> choices(kRoleNames.begin(), kRoleNames.end());
     choices.insert(choices.begin() + 1, draft_.market.meanings().begin(), draft_.market.meanings().end());
-    choices.insert(choices.end() - 2, {std::string(kMeansCost), std::string(kMeansUnitCost)});
+    for (const CostKind& kind : kCostKinds) choices.emplace(choices.end() - 2, kind.name);
     std::vector<std::string> roles;
     for (std::size_t number = 0; number < columns.size(); ++number) {
       const Column& column = columns[number];

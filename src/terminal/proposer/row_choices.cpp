@@ -182,6 +182,14 @@ bool has_only_value(const Draft& draft, std::size_t index) {
          !use.quantity && !kTotalWords.in(use.line_key);
 }
 
+/// A choice on a row of no quantity has changed nothing yet, and a security that was left out may have been
+/// traded since.
+bool holds_for_one_quantity(const Draft& draft, const RowReading& use, const Rule& rule) {
+  const bool is_empty = use.quantity == Amount();
+  return rule.effect == Effect::kMinus || (rule.effect == Effect::kTimes && is_empty) ||
+         (rule.effect == Effect::kSkip && (is_empty || draft.market.lists(use.own_key().symbol)));
+}
+
 bool is_same_choice(const Rule& one, const Rule& other) { return one.text() == other.text(); }
 
 }  // namespace
@@ -204,7 +212,9 @@ void join_choices_on_rows_alike(Draft& draft) {
     // The file need not show these signs, so it cannot show whether they have turned. The amount is kept.
     if (own->second.effect == Effect::kOwed || own->second.makes_short())
       draft.layout.rows.emplace(use.own_key(), own->second);
-    if (use.identity && own->second.effect == Effect::kMinus) draft.layout.rows.erase(use.group_key());
+    if (!use.identity || !holds_for_one_quantity(draft, use, own->second)) continue;
+    draft.layout.rows.emplace(use.own_key(), own->second);
+    draft.layout.rows.erase(use.group_key());
   }
 }
 

@@ -65,6 +65,33 @@ std::map<std::string, Negated> negated_rows(const Draft& draft) {
   return negated;
 }
 
+/// Whether only a choice on this row makes it a short or a debt.
+bool has_supplied_sign(const Draft& draft, std::size_t index) {
+  const RowReading& use = draft.reading->rows[index];
+  const auto own = own_choice_in(draft.layout.rows, use);
+  return use.holding && own != draft.layout.rows.end() &&
+         (own->second.makes_short() || own->second.effect == Effect::kOwed) && written_amount(use) > 0 &&
+         use.value.value_or(0) >= 0 && use.section_rule != Effect::kMinusBelow &&
+         negating_side_of(draft, index).empty();
+}
+
+/// A short that is closed and bought long leaves the row that it had, so a supplied sign holds only for the
+/// file that was shown.
+void doubt_signs_of_other_files(Draft& draft) {
+  std::erase_if(draft.layout.signs, [](const std::string& sign) { return sign.starts_with(kSuppliedFor); });
+  std::string file;
+  for (std::size_t index = 0; index < draft.reading->rows.size() && !draft.layout.rows.empty(); ++index) {
+    if (!has_supplied_sign(draft, index)) continue;
+    if (file.empty()) file = folded(std::string(kSuppliedFor) + " " + portfolio_id("", draft.sheet));
+    Rule rule = *rule_of(draft.layout, draft.reading->rows[index]);
+    if (rule.open || draft.base.signs.contains(file) || draft.used.contains(draft.line_id(index))) continue;
+    rule.open = true;
+    set_own_rule(draft, index,
+                 {rule, "the file has changed, and does not show this row's sign. Is it the same?"});
+  }
+  if (!file.empty()) draft.layout.signs.insert(file);
+}
+
 /// A file that does not show a sign cannot show that it has turned, so the one that its owner supplied holds
 /// only for the amount that was shown.
 void doubt_supplied_signs(Draft& draft) {
@@ -85,6 +112,7 @@ void doubt_supplied_signs(Draft& draft) {
 
 void doubt_signs(Draft& draft) {
   doubt_supplied_signs(draft);
+  if (is_named(draft.reading->portfolio)) doubt_signs_of_other_files(draft);
   for (const auto& [negator, rows] : negated_rows(draft)) {
     const std::string plus = negator + " positive";
     const std::string minus = negator + " negative";

@@ -50,23 +50,6 @@ bool stands_over(const Row& row, const Row& below, const Lookup& lookup) {
 
 }  // namespace
 
-std::string currency_named_in(std::string_view text) {
-  for (const std::string& word : words_of(text)) {
-    const std::string code = currency_code(word);
-    if (is_currency(code) && text.find(code) != std::string::npos) return code;
-  }
-  const auto is_letter_at = [&](std::size_t at) {
-    return std::isalpha(static_cast<unsigned char>(text[at])) != 0;
-  };
-  for (const std::string_view sign : {"€", "£", "¥", "₹", "HK$", "CA$", "C$", "A$", "R$", "$"}) {
-    const std::size_t at = text.find(sign);
-    if (at == std::string::npos) continue;
-    const bool ends_word = at > 0 && is_letter_at(at - 1) && is_letter_at(at);
-    if (!ends_word) return currency_of_mark(sign);
-  }
-  return {};
-}
-
 bool has_figure(const Row& row) { return std::ranges::any_of(row.cells, is_figure); }
 
 Lookup::Lookup(const Sheet& sheet, const Aliases& aliases, Market& market)

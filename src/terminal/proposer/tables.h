@@ -17,8 +17,6 @@ inline bool is_whole(std::string_view cell) {
 
 using Rows = std::vector<const valuation::Row*>;
 
-/// The first that the text names, by its code or its sign.
-std::string currency_named_in(std::string_view text);
 /// Whether it has a number, which may have a unit after it.
 bool has_figure(const valuation::Row& row);
 

@@ -68,6 +68,23 @@ std::string currency_of_mark(std::string_view mark) {
   return std::string(is_currency(mark) ? mark : "");
 }
 
+std::string currency_named_in(std::string_view text) {
+  for (const std::string& word : words_of(text)) {
+    const std::string code = currency_code(word);
+    if (is_currency(code) && text.find(code) != std::string::npos) return code;
+  }
+  const auto is_letter_at = [&](std::size_t at) {
+    return std::isalpha(static_cast<unsigned char>(text[at])) != 0;
+  };
+  for (const std::string_view sign : {"€", "£", "¥", "₹", "HK$", "CA$", "C$", "A$", "R$", "$"}) {
+    const std::size_t at = text.find(sign);
+    if (at == std::string::npos) continue;
+    const bool ends_word = at > 0 && is_letter_at(at - 1) && is_letter_at(at);
+    if (!ends_word) return currency_of_mark(sign);
+  }
+  return {};
+}
+
 bool is_same_currency(std::string_view stated, std::string_view code) {
   if (stated == "$") return code.ends_with('D') || code == "MXN";
   return currency_code(stated) == currency_code(code);
@@ -107,6 +124,16 @@ bool reads_two_ways(std::string_view cell) {
   const std::optional<Figure> by_point = figure_in(cell, '.');
   const std::optional<Figure> by_comma = figure_in(cell, ',');
   return by_point && by_comma && by_point->amount != by_comma->amount;
+}
+
+bool is_shortened(std::string_view cell) {
+  const std::size_t mark =
+      std::ranges::find_if(cell, [](char byte) { return byte == 'e' || byte == 'E'; }) - cell.begin();
+  if (mark == cell.size() || !any_number_in(cell)) return false;
+  const auto digits =
+      std::ranges::count_if(cell.substr(0, mark), [](char byte) { return byte >= '0' && byte <= '9'; });
+  return digits > 0 &&
+         static_cast<double>(digits) <= any_number_in(cell.substr(mark + 1)).value_or(Amount()).approximate();
 }
 
 bool has_number(const Row& row) {

@@ -25,6 +25,8 @@ double units_per_dollar(std::string_view code);
 inline bool is_currency(std::string_view code) { return units_per_dollar(code) > 0; }
 /// The code for a code or a sign, "$" for a dollar with no country, and otherwise nothing.
 std::string currency_of_mark(std::string_view mark);
+/// The first that the text names, by its code or its sign.
+std::string currency_named_in(std::string_view text);
 /// `stated` may be "$".
 bool is_same_currency(std::string_view stated, std::string_view code);
 
@@ -38,6 +40,8 @@ std::optional<Figure> figure_in(std::string_view cell, char decimal_mark);
 std::optional<Amount> any_number_in(std::string_view cell);
 /// Whether the two decimal marks make two numbers of it, as of 1.500.
 bool reads_two_ways(std::string_view cell);
+/// Whether digits are missing before its point, as in a spreadsheet's 1.23E+06 for 1234567.
+bool is_shortened(std::string_view cell);
 bool has_number(const Row& row);
 /// A spreadsheet's, such as #REF!. It hides a figure, which a blank does not.
 inline bool is_error(std::string_view cell) {

@@ -8,6 +8,7 @@
 
 #include "base/csv/placeholder.h"
 #include "base/record/text.h"
+#include "terminal/valuation/costs.h"
 #include "terminal/valuation/names.h"
 #include "terminal/valuation/plausible.h"
 #include "terminal/valuation/total_checks.h"
@@ -34,17 +35,6 @@ bool may_go_on(const Row& row, std::size_t column, char decimal_mark) {
   return false;
 }
 
-/// Whether digits are missing before its point, as in a spreadsheet's 1.23E+06 for 1234567.
-bool is_shortened(std::string_view cell) {
-  const std::size_t mark =
-      std::ranges::find_if(cell, [](char byte) { return byte == 'e' || byte == 'E'; }) - cell.begin();
-  if (mark == cell.size() || !any_number_in(cell)) return false;
-  const auto digits =
-      std::ranges::count_if(cell.substr(0, mark), [](char byte) { return byte >= '0' && byte <= '9'; });
-  return digits > 0 &&
-         static_cast<double>(digits) <= any_number_in(cell.substr(mark + 1)).value_or(Amount()).approximate();
-}
-
 /// A sign may serve several currencies, and those of rare ones are not known.
 bool may_be_unit_of(const std::string& unit, const std::string& code) {
   const std::string named = currency_of_mark(unit);
@@ -64,7 +54,6 @@ class Checker {
     for_each_line([&](const Line& line) {
       if (line.holding.doubt.empty()) line.holding.doubt = doubt_of(line);
       if (!line.quote.listed || !line.holding.doubt.empty()) return;
-      take_cost(line);
       check_name(line);
       check_mismatches(line);
     });
@@ -72,6 +61,7 @@ class Checker {
     check_unnamed_rates();
     check_pasted_twice();
     check_totals(sheet_, layout_, currencies_.size() > 1, reading_);
+    take_costs(sheet_, layout_, market_, knows_mark(), reading_);
   }
 
  private:
@@ -314,23 +304,6 @@ class Checker {
       return "the file has several currencies, and the feed does not say which its prices are in";
     const std::string doubt = doubt_of_figures(line);
     return line.use.is_exempt ? "" : doubt.empty() ? doubt_of_width(line) : doubt;
-  }
-
-  /// The row's cost comes before its unit's. It has none if its figure is in any doubt.
-  void take_cost(const Line& line) const {
-    const std::vector<Column>& columns = line.table.columns;
-    const bool is_of_unit = std::ranges::count(columns, kMeansCost, &Column::means) == 0;
-    const std::string_view means = is_of_unit ? kMeansUnitCost : kMeansCost;
-    if (std::ranges::count(columns, means, &Column::means) != 1 || line.is_in_other_currency()) return;
-    const std::string_view cell =
-        line.row.cell(std::ranges::find(columns, means, &Column::means) - columns.begin());
-    const std::optional<Figure> figure = figure_in(cell, reading_.decimal_mark);
-    if (!figure || is_shortened(cell) || (reads_two_ways(cell) && !knows_mark()) ||
-        !may_be_unit_of(figure->unit, line.quote.currency.empty() ? line.currency : line.quote.currency))
-      return;
-    const bool lacks_minus = !is_of_unit && line.holding.quantity.sign() < 0 && figure->amount.positive();
-    line.holding.cost = lacks_minus ? -figure->amount : figure->amount;
-    line.holding.is_unit_cost = is_of_unit;
   }
 
   /// That of the converted values, if the layout names it or some lines need no rate.

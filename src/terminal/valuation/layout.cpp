@@ -55,15 +55,21 @@ Rule parse_rule(std::string_view text) {
                    "skip below, count below");
 }
 
+const CostKind* cost_kind(std::string_view means) {
+  const auto* kind = std::ranges::find(kCostKinds, means, &CostKind::name);
+  return kind == kCostKinds.end() ? nullptr : kind;
+}
+
 Column parse_role(std::string_view text) {
   if (text == kMeansKey || text.starts_with(kMeansIdentifier))
     return {.role = Role::kSymbol, .means = std::string(text)};
-  if (text == kMeansCost || text == kMeansUnitCost) return {.means = std::string(text)};
+  if (cost_kind(text) != nullptr) return {.means = std::string(text)};
   const auto* name = std::ranges::find(kRoleNames, text);
   if (name != kRoleNames.end()) return {.role = static_cast<Role>(name - kRoleNames.begin())};
-  throw InputError(fmt::format("{} is not one of: {}, {}, {}, {}, {}FIELD", in_quotes(text),
-                               fmt::join(kRoleNames, ", "), kMeansCost, kMeansUnitCost, kMeansKey,
-                               kMeansIdentifier));
+  std::vector<std::string_view> names(kRoleNames.begin(), kRoleNames.end());
+  std::ranges::transform(kCostKinds, std::back_inserter(names), &CostKind::name);
+  throw InputError(fmt::format("{} is not one of: {}, {}, {}FIELD", in_quotes(text), fmt::join(names, ", "),
+                               kMeansKey, kMeansIdentifier));
 }
 
 bool Table::has_header() const {

@@ -1,6 +1,8 @@
 #include "terminal/valuation/layout_store.h"
 
 #include <fmt/format.h>
+#include <sys/file.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <list>
@@ -170,10 +172,20 @@ SavedLayouts layouts_to_save(const Layout& confirmed, const SavedLayouts& saved)
   return layouts;
 }
 
+os::Descriptor take_turn_in(const fs::path& folder) {
+  os::Descriptor lock = os::open_for_reading(folder);
+  // Whoever can open it can hold its lock. A folder that this user does not own stays as it is.
+  fchmod(lock.get(), S_IRWXU);
+  while (flock(lock.get(), LOCK_EX) != 0) {
+    if (errno != EINTR) os::throw_errno("cannot lock " + folder.string());
+  }
+  return lock;
+}
+
 void save_layout(const fs::path& folder, const Layout& confirmed) try {
   if (folder.empty()) throw InputError("there is no folder for this user's layouts");
-  static std::mutex one_writer;
-  const std::scoped_lock lock(one_writer);
+  os::make_folder(folder);
+  const os::Descriptor turn = take_turn_in(folder);
   for (const SavedLayout& saved : layouts_to_save(confirmed, layouts_in(folder)))
     write_layout(saved.layout.portfolio.empty() ? folder : folder / kPortfoliosFolder, saved);
 } catch (const std::system_error& error) {

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "base/os/descriptor.h"
 #include "terminal/valuation/layout.h"
 
 namespace kestrel::valuation {
@@ -33,5 +34,9 @@ std::string layout_name(const Layout& layout);
 SavedLayouts layouts_to_save(const Layout& confirmed, const SavedLayouts& saved);
 /// Writes those. Throws InputError.
 void save_layout(const std::filesystem::path& folder, const Layout& confirmed);
+
+/// Waits until no other thread or program changes the folder, and keeps them out while the result lives.
+/// Throws std::system_error.
+[[nodiscard]] os::Descriptor take_turn_in(const std::filesystem::path& folder);
 
 }  // namespace kestrel::valuation

@@ -18,6 +18,7 @@ struct Quote {
   std::optional<Amount> multiplier;
   std::optional<std::string> name;  ///< Nothing until it has aired.
   bool is_unreadable = false;  ///< Its channel is not heard or not paid for, so the feed may well list it.
+  bool is_in_minor_unit = false;
 };
 
 /// It notes what it was asked and did not know. Whoever owns it then fetches that, and asks again.

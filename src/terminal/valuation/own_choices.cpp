@@ -105,6 +105,8 @@ bool is_security(const Layout& layout, const RowReading& use) {
   return use.identity && !is_line_of_cash(layout, use);
 }
 
+bool has_quantity(const RowReading& use) { return use.identity && use.quantity.value().sign() != 0; }
+
 /// Whether it would be a long, but for the choices on its words and its title.
 bool is_plain_long(const Layout& layout, const RowReading& use) {
   const Rule* rule = rule_of(layout, use);
@@ -127,6 +129,53 @@ bool shows_sign(const Layout& layout, const RowReading& use, const Rule& sign) {
 /// How a layout lists a value among the untried.
 std::string trial_of(const Column& column, const std::string& value) {
   return folded("<value> " + value_subject(column, value));
+}
+
+/// The same for a column's role.
+std::string trial_of(const Table& table, std::size_t number) {
+  const Column& column = table.columns[number];
+  return folded(fmt::format("<column> {} {}: {}", number + 1, column.header, column.role_text()));
+}
+
+/// Whether a mistake in its role could pass unseen. Words are asked about as they come, and prices, values
+/// and names are checked.
+bool needs_trial(const Table& table, const Column& column) {
+  return table.find(Role::kSymbol) &&
+         (column.counts() || column.role == Role::kFree || column.role == Role::kMultiplier ||
+          cost_kind(column.means) != nullptr);
+}
+
+/// Whether the column has a cell on which another role would have read a holding otherwise.
+bool shows_role(const Layout& layout, const Sheet& sheet, const Reading& reading, std::size_t table,
+                std::size_t number) {
+  const std::vector<Column>& columns = layout.tables[table].columns;
+  // A sale may be written with its minus, so that it counts alike whether it is added or taken off.
+  const bool may_be_either =
+      columns[number].role == Role::kSubtract ||
+      (columns[number].counts() && std::ranges::count_if(columns, &Column::counts) > 1);
+  for (std::size_t index = 0; index < sheet.rows.size(); ++index) {
+    const RowReading& use = reading.rows[index];
+    if (use.place.table != table || !use.holding || !reading.holdings[*use.holding].doubt.empty()) continue;
+    const std::string_view cell = sheet.rows[index].cell(number);
+    const std::string shape = is_blank(cell) ? std::string(kBlank) : shape_of(cell);
+    if (shape != kBlank && shape != kZero && !(may_be_either && shape == kNegative)) return true;
+  }
+  return false;
+}
+
+void note_untried_columns(Layout& layout, const Layout& base, const Sheet& sheet, const Reading& reading) {
+  for (std::size_t table = 0; table < layout.tables.size(); ++table) {
+    const Table& whole = layout.tables[table];
+    for (std::size_t number = 0; number < whole.columns.size(); ++number) {
+      const Column* old = counterpart(base, whole, number);
+      if (!needs_trial(whole, whole.columns[number])) continue;
+      if (shows_role(layout, sheet, reading, table, number)) {
+        layout.untried.erase(trial_of(whole, number));
+      } else if (old == nullptr || old->role_text() != whole.columns[number].role_text()) {
+        layout.untried.insert(trial_of(whole, number));
+      }
+    }
+  }
 }
 
 void ask_again(Layout& layout, Column& column, const std::set<std::string>& values,
@@ -158,6 +207,7 @@ void bind_values(Layout& layout, const Layout& base, const Sheet& sheet, const R
     bool has_long = false;
     bool has_two_minuses = false;
     bool shows_sign = false;
+    bool has_quantity = false;
   };
   std::map<std::string, Shown> values;
   const auto note = [&](const std::string& value, std::size_t index, const std::string& wording) {
@@ -168,6 +218,7 @@ void bind_values(Layout& layout, const Layout& base, const Sheet& sheet, const R
     if (use.quantity && use.quantity->positive()) shown.unless_positive.insert(wording);
     shown.has_security = shown.has_security || is_security(layout, use);
     shown.has_long = shown.has_long || is_plain_long(layout, use);
+    shown.has_quantity = shown.has_quantity || has_quantity(use);
     shown.has_two_minuses = shown.has_two_minuses || use.minuses > 1;
     shown.shows_sign = shown.shows_sign || shows_sign(layout, use, chosen.at(value));
   };
@@ -180,7 +231,8 @@ void bind_values(Layout& layout, const Layout& base, const Sheet& sheet, const R
       column.only_on[value] = std::move(shown.wordings);
     } else if (rule.effect == Effect::kCount && !shown.has_long) {
       column.only_on[value] = std::move(shown.unless_positive);
-    } else if (is_sign(rule) && (shown.has_long || shown.has_two_minuses) && !shown.shows_sign) {
+    } else if (!shown.has_quantity ||
+               (is_sign(rule) && (shown.has_long || shown.has_two_minuses) && !shown.shows_sign)) {
       layout.untried.insert(trial_of(column, value));
     }
   }
@@ -202,11 +254,9 @@ struct Section {
     if (rule.effect == Effect::kMinusBelow) return has_security;
     return rule.effect == Effect::kSkipBelow ? has_long : shows_count;
   }
-  /// A title that does nothing, and stands just before another, may be that of an empty section.
-  [[nodiscard]] bool may_be_empty(const Rule& rule) const {
-    return has_rows && !has_own_rows && rule.effect_below().value_or(Effect::kCount) == Effect::kCount;
-  }
-  [[nodiscard]] bool tries(const Rule& rule) const { return has_rows && shows(rule) && !may_be_empty(rule); }
+  /// A title that stands just before another may be that of an empty section.
+  [[nodiscard]] bool may_be_empty() const { return has_rows && !has_own_rows; }
+  [[nodiscard]] bool tries(const Rule& rule) const { return has_rows && shows(rule) && !may_be_empty(); }
 };
 
 /// Calls `visit` with the index of each title that has a choice, that choice and its section.
@@ -251,13 +301,14 @@ void note_untried_titles(Layout& layout, const Layout& base, const Reading& read
   for_each_title(layout, reading, [&](std::size_t index, const Rule& rule, const Section& below) {
     const RowReading& use = reading.rows[index];
     const auto [trial, trial_in_place] = trials_of(use, rule, below);
+    const bool is_new =
+        !had_rule(base, use, rule) || (use.has_own_rule && own_choice_in(base.rows, use) == base.rows.end());
     if (below.tries(rule)) {
       tried.insert({trial, trial_in_place});
-    } else if (below.has_rows && (!had_rule(base, use, rule) || base.untried.contains(trial))) {
-      // Of several lines above the header, a later file may have only some.
-      const bool is_preamble = !use.place.table && reading.rows[index + 1].is_title;
-      if (!below.shows(rule) || !is_preamble) layout.untried.insert(trial);
-      if (below.may_be_empty(rule)) layout.untried.insert(trial_in_place);
+    } else if ((below.has_rows || use.has_own_rule || !use.line_key.starts_with(kFooter)) &&
+               (is_new || base.untried.contains(trial))) {
+      layout.untried.insert(trial);
+      if (below.may_be_empty()) layout.untried.insert(trial_in_place);
     }
   });
   for (const std::string& trial : tried) layout.untried.erase(trial);
@@ -351,6 +402,7 @@ void mark_own_choices(Layout& layout, const Layout& base, const Sheet& sheet, co
       bind_values(layout, base, sheet, reading, table, number);
   }
   note_untried_titles(layout, base, reading);
+  note_untried_columns(layout, base, sheet, reading);
   for (RowIdentity row : closed_shorts(layout, reading)) {
     const Rule rule = layout.rows.extract(row).mapped();
     row.quantity = kClosed;
@@ -402,14 +454,29 @@ bool drop_values_on_trial(Layout& layout, const Sheet& sheet, const Reading& rea
       if (untried.empty()) continue;
       std::set<std::string> on_trial;
       const auto note = [&](const std::string& value, std::size_t index, const std::string& /*wording*/) {
-        if (untried.contains(value) && shows_sign(layout, reading.rows[index], column.values.at(value)))
-          on_trial.insert(value);
+        if (!untried.contains(value)) return;
+        const Rule& rule = column.values.at(value);
+        const RowReading& use = reading.rows[index];
+        if (is_sign(rule) ? shows_sign(layout, use, rule) : has_quantity(use)) on_trial.insert(value);
       };
       for_each_value(layout, sheet, table, number, note);
       ask_again(layout, column, on_trial, reading.portfolio);
     }
   }
   return layout.untried.size() != before;
+}
+
+std::vector<std::pair<std::size_t, std::size_t>> columns_on_trial(const Layout& layout, const Sheet& sheet,
+                                                                  const Reading& reading) {
+  std::vector<std::pair<std::size_t, std::size_t>> found;
+  for (std::size_t table = 0; table < layout.tables.size() && !layout.untried.empty(); ++table) {
+    for (std::size_t number = 0; number < layout.tables[table].columns.size(); ++number) {
+      if (layout.untried.contains(trial_of(layout.tables[table], number)) &&
+          shows_role(layout, sheet, reading, table, number))
+        found.emplace_back(table, number);
+    }
+  }
+  return found;
 }
 
 void tell_of_outgrown_choices(const Layout& layout, const Sheet& sheet, Reading& reading) {
@@ -419,13 +486,16 @@ void tell_of_outgrown_choices(const Layout& layout, const Sheet& sheet, Reading&
     reading.news.push_back(
         {News::Kind::kMissingLine, 0, "The short in " + in_quotes(symbol) + " is closed."});
   if (layout.untried.empty()) return;
+  for (const auto& [table, number] : columns_on_trial(layout, sheet, reading))
+    reading.news.push_back(
+        {News::Kind::kColumn, 0,
+         fmt::format("The role of column {} was chosen while that changed no row.", number + 1)});
   for_each_title(layout, reading, [&](std::size_t index, const Rule& rule, const Section& below) {
     const auto [trial, trial_in_place] = trials_of(reading.rows[index], rule, below);
     const bool is_untried = layout.untried.contains(trial);
     const bool is_in_place = layout.untried.contains(trial_in_place);
     // Another title than before may be the subtitle of its first rows.
-    if (below.tries(rule) ? is_untried || is_in_place
-                          : below.may_be_empty(rule) && is_untried && !is_in_place)
+    if (below.tries(rule) ? is_untried || is_in_place : below.may_be_empty() && is_untried && !is_in_place)
       reading.news.push_back(
           {News::Kind::kChangedRow, index,
            fmt::format("Line {}: the choice on this title was made over other kinds of rows.",
@@ -445,6 +515,7 @@ Layout shared_part(Layout layout) {
     return !is_of_title(entry.first) || layout.asks.contains(entry.first.wording);
   });
   std::erase_if(layout.required, [](const std::string& line) { return line.starts_with(kAnotherDay); });
+  std::erase_if(layout.signs, [](const std::string& sign) { return sign.starts_with(kSuppliedFor); });
   // A way in which a row differs from the feed was accepted for that row.
   std::erase_if(layout.known, [&](const auto& entry) {
     return is_asked_symbol(layout, entry.first) || chosen_symbols.contains(entry.first) ||
@@ -465,6 +536,7 @@ std::optional<Layout> shared_after(const Layout& own, const Layout& earlier) {
     for (std::size_t number = 0; number < table.columns.size(); ++number) {
       const Column* old = counterpart(others, table, number);
       Column& column = table.columns[number];
+      others.untried.erase(trial_of(table, number));
       if (old == nullptr || old->role != column.role) continue;
       for (const auto& [value, rule] : old->values) {
         if (!column.values.emplace(value, rule).second) {

@@ -31,8 +31,12 @@ void drop_outgrown_values(Layout& layout, const Sheet& sheet, const std::string&
 /// now decides a row's. Gives whether there was any.
 bool drop_values_on_trial(Layout& layout, const Sheet& sheet, const Reading& reading);
 
-/// Tells of each short that was chosen on a row and has left the file, and of each title whose choice now
-/// meets the first row that shows what it does.
+/// The table and the number of each column whose role was chosen while it could change no row, and now does.
+std::vector<std::pair<std::size_t, std::size_t>> columns_on_trial(const Layout& layout, const Sheet& sheet,
+                                                                  const Reading& reading);
+
+/// Tells of each short that was chosen on a row and has left the file, and of each column or title whose
+/// choice now meets the first row that shows what it does.
 void tell_of_outgrown_choices(const Layout& layout, const Sheet& sheet, Reading& reading);
 
 /// What holds for every portfolio.

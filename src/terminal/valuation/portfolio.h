@@ -26,6 +26,7 @@ struct Holding {
   std::string means;                 ///< What `key` is: as its column says, or kMeansAlias.
   std::optional<Amount> cost;        ///< With the sign of a short.
   bool is_unit_cost = false;         ///< It is quoted as a price is, and has no such sign.
+  std::string cost_doubt;            ///< Why it has no cost, if its row gives one.
 
   bool operator==(const Holding&) const = default;
 };
@@ -75,7 +76,8 @@ inline constexpr auto kBasisNames = std::to_array<std::string_view>({"unconfirme
 struct Portfolio {
   std::string id;
   std::vector<Holding> holdings;
-  std::vector<std::uint64_t> skipped_lines;  ///< Below the first header.
+  std::vector<std::uint64_t> skipped_lines;   ///< Below the first header.
+  std::vector<std::string> skipped_holdings;  ///< The first few of those that have a symbol and a quantity.
   Basis basis = Basis::kUnconfirmed;
   std::string layout_name;
   std::string code;  ///< That confirms it.

@@ -196,8 +196,8 @@ class Reader {
     std::string shown = quantity.text();
     if (value_sign * quantity.sign() < 0) shown += " <value of the other sign>";
     for (std::size_t column = 0; column < table_->columns.size(); ++column) {
-      const std::string& means = table_->columns[column].means;
-      if (means == kMeansCost || means == kMeansUnitCost) shown.append(" at ").append(row().cell(column));
+      if (cost_kind(table_->columns[column].means) != nullptr)
+        shown.append(" at ").append(row().cell(column));
     }
     return shown;
   }

@@ -66,6 +66,7 @@ bool is_line_of_cash(const Layout& layout, const RowReading& use);
 struct News {
   enum class Kind : std::uint8_t {
     kLine,
+    kColumn,
     kValue,
     kName,
     kChangedRow,
@@ -135,5 +136,8 @@ class FileReader {
 
 /// The layout of a file in the standard format, which docs/holdings.md defines.
 std::optional<Layout> standard_layout(const Sheet& sheet);
+/// If the table has the standard headers, its columns of costs get their standard meaning: those with no
+/// role, or with `overrules` also those that were given another.
+void give_standard_costs(Table& table, bool overrules);
 
 }  // namespace kestrel::valuation

@@ -2,11 +2,10 @@
 
 #include <fmt/format.h>
 
-#include <mutex>
-
 #include "base/os/file.h"
 #include "base/record/commit.h"
 #include "base/record/text.h"
+#include "terminal/valuation/layout_store.h"
 #include "terminal/valuation/own_choices.h"
 
 namespace kestrel::valuation {
@@ -29,6 +28,10 @@ std::filesystem::path saved_file(const std::filesystem::path& folder, const std:
 
 /// Where one is kept that may no longer be valued.
 std::filesystem::path outdated(std::filesystem::path file) { return file += ".outdated"; }
+
+std::filesystem::path daemon_note(const std::filesystem::path& folder, const std::string& name) {
+  return folder / "saved-on-daemons" / saved_file(folder, name).filename();
+}
 
 InputError none_saved(const std::string& name) {
   return InputError("no portfolio is saved as " + in_quotes(name));
@@ -60,10 +63,7 @@ void save_portfolio(const std::filesystem::path& folder, const SavedPortfolio& p
   for (const auto text : kSavedTexts) out.text(portfolio.options.*text);
   for (const auto list : kSavedLists) write_names(out, portfolio.options.*list);
   os::make_folder(file.parent_path());
-  // A daemon's threads take turns, and another program's save is refused meanwhile.
-  static std::mutex one_saver;
-  const std::scoped_lock turn(one_saver);
-  const os::Descriptor lock = os::lock_folder(file.parent_path());
+  const os::Descriptor turn = take_turn_in(file.parent_path());
   std::uintmax_t all = bytes.size();
   for (const auto& other : std::filesystem::directory_iterator(file.parent_path()))
     all += other.path() == file || other.path() == outdated(file)
@@ -96,6 +96,7 @@ SavedPortfolio load_portfolio(const std::filesystem::path& folder, ValuationOpti
 void outdate_saved_portfolio(const std::filesystem::path& folder, const std::string& name,
                              const Sheet& sheet) try {
   if (folder.empty() || !is_named(portfolio_id(name, {})) || !exists(saved_file(folder, name))) return;
+  const os::Descriptor turn = take_turn_in(saved_file(folder, name).parent_path());
   try {
     auto [holdings, options] = load_portfolio(folder, {.portfolio = name});
     const Sheet saved = read_holdings(csv::whole_text(std::move(holdings)), options.encoding);
@@ -107,8 +108,47 @@ void outdate_saved_portfolio(const std::filesystem::path& folder, const std::str
   throw InputError(error.what());
 }
 
+std::string daemon_with_copy(const std::filesystem::path& folder, const std::string& name) try {
+  if (folder.empty() || !exists(daemon_note(folder, name))) return {};
+  return std::string(as_text(os::read_file(daemon_note(folder, name))));
+} catch (const std::system_error& error) {
+  throw InputError(error.what());
+}
+
+void note_daemon_with_copy(const std::filesystem::path& folder, const std::string& name,
+                           const std::string& address) try {
+  const std::filesystem::path note = daemon_note(folder, name);
+  if (address.empty()) {
+    remove(note);
+  } else if (address != daemon_with_copy(folder, name)) {
+    os::make_folder(note.parent_path());
+    const os::Descriptor turn = take_turn_in(note.parent_path());
+    os::write_file(note, as_bytes(address), os::kPrivateFile);
+  }
+} catch (const std::system_error& error) {
+  throw InputError(error.what());
+}
+
+void refuse_if_daemon_has_copy(const std::filesystem::path& folder, const std::string& name) {
+  const std::string address = daemon_with_copy(folder, name);
+  if (address.empty()) return;
+  throw InputError(
+      fmt::format("the portfolio is not saved, since sheets fetch {} from the daemon at {}, which this save "
+                  "would not reach. "
+                  "Use `kestrel value --save` while that daemon runs, or delete {} if it is gone for good",
+                  in_quotes(name), address, daemon_note(folder, name).string()));
+}
+
+std::filesystem::file_time_type time_of_saving(const std::filesystem::path& folder, const std::string& name) {
+  std::error_code unseen;
+  return folder.empty() ? std::filesystem::file_time_type::min()
+                        : last_write_time(saved_file(folder, name), unseen);
+}
+
 void forget_portfolio(const std::filesystem::path& folder, const std::string& name) try {
   const std::filesystem::path file = saved_file(folder, name);
+  if (!exists(file.parent_path())) throw none_saved(name);
+  const os::Descriptor turn = take_turn_in(file.parent_path());
   const bool was_outdated = remove(outdated(file));
   if (!remove(file) && !was_outdated) throw none_saved(name);
 } catch (const std::system_error& error) {

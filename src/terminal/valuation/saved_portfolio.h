@@ -26,6 +26,18 @@ SavedPortfolio load_portfolio(const std::filesystem::path& folder, ValuationOpti
 /// that is saved under it, so that one is refused from then on.
 void outdate_saved_portfolio(const std::filesystem::path& folder, const std::string& name,
                              const Sheet& sheet);
+
+/// A daemon that runs as another user keeps a copy of its own, and sheets fetch that. So the user's folder
+/// notes the daemon's address, and no later save may pass it by. Empty if there is none.
+std::string daemon_with_copy(const std::filesystem::path& folder, const std::string& name);
+/// An empty address says that there is none.
+void note_daemon_with_copy(const std::filesystem::path& folder, const std::string& name,
+                           const std::string& address);
+/// For a save that reaches no daemon. Throws InputError if one has a copy.
+void refuse_if_daemon_has_copy(const std::filesystem::path& folder, const std::string& name);
+/// The earliest of all times if it is not saved there.
+std::filesystem::file_time_type time_of_saving(const std::filesystem::path& folder, const std::string& name);
+
 void forget_portfolio(const std::filesystem::path& folder, const std::string& name);
 /// For a file of the saved ones. Throws std::runtime_error unless it can be read, or has been outdated.
 void check_saved_portfolio(const std::filesystem::path& file);

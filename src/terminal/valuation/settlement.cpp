@@ -16,6 +16,7 @@ constexpr std::size_t kMostReviewRows = 500;
 constexpr std::size_t kMostReviewCells = 60;
 constexpr std::size_t kLongestReviewCell = 200;
 constexpr std::size_t kMostNewsTold = 20;
+constexpr std::size_t kMostSkippedTold = 10;
 
 /// The reading to start from.
 struct Start {
@@ -72,8 +73,15 @@ SavedLayouts candidates_for(const HoldingsFile& file, const std::string& portfol
 /// A portfolio keeps the reading that it confirmed. It is asked once if the columns have since been given
 /// another meaning, since that may be a correction.
 void hold_against_shared(Start& own, const SavedLayouts& shared) {
+  const auto with_standard_costs = [](Layout layout) {
+    for (Table& table : layout.tables) give_standard_costs(table, true);
+    return layout;
+  };
   for (const SavedLayout& saved : shared) {
-    const std::string found = saved.is_shipped ? "" : differences(own.layout, saved.layout);
+    const std::string found = saved.is_shipped
+                                  ? ""
+                                  : differences(with_standard_costs({.tables = own.layout.tables}),
+                                                with_standard_costs({.tables = saved.layout.tables}));
     if (!found.empty() && own.layout.overrules.insert(fingerprint(found)).second)
       own.news.push_back(fmt::format("In the layout that other files use, {}.", found));
   }
@@ -96,6 +104,8 @@ Start saved_start(const HoldingsFile& file, FileReader& reader) {
         Start{Basis::kLayout, own.empty() ? saved.name : layout_name(shared_part(saved.layout)),
               fingerprint_of(saved.layout), saved.layout});
     start.is_borrowed = own.empty() && !saved.is_given;
+    // The standard headers are everybody's, so one portfolio's choice on its costs reaches no other.
+    for (Table& table : start.layout.tables) give_standard_costs(table, start.is_borrowed);
     start.layout.portfolio.clear();
     start.layout.asks = asks;
     drop_outgrown_values(start.layout, file.sheet, reader.portfolio());
@@ -156,7 +166,8 @@ Start start_for(const HoldingsFile& file, FileReader& reader) {
   std::shared_ptr<const Reading> reading = reader.read(*standard);
   const bool has_saved = !saved.layout.tables.empty();
   const auto is_change = [](const News& news) {
-    return news.kind == News::Kind::kChangedRow || news.kind == News::Kind::kMissingLine;
+    return news.kind == News::Kind::kChangedRow || news.kind == News::Kind::kMissingLine ||
+           news.kind == News::Kind::kColumn;
   };
   const bool is_disputed = has_saved && (saved.reading->holdings != reading->holdings ||
                                          std::ranges::any_of(saved.reading->news, is_change));
@@ -225,8 +236,11 @@ Portfolio portfolio_of(const Sheet& sheet, const Reading& reading) {
     std::ranges::stable_sort(portfolio.holdings, {}, &Holding::line);
   for (std::size_t index = 0; index < sheet.rows.size(); ++index) {
     const RowReading& use = reading.rows[index];
-    if (use.place.table && !use.place.is_header && !use.holding)
-      portfolio.skipped_lines.push_back(sheet.rows[index].line);
+    if (!use.place.table || use.place.is_header || use.holding) continue;
+    portfolio.skipped_lines.push_back(sheet.rows[index].line);
+    if (use.identity && use.effect == Effect::kSkip && portfolio.skipped_holdings.size() < kMostSkippedTold)
+      portfolio.skipped_holdings.push_back(
+          fmt::format("{} of {}", use.quantity.value().text(), use.identity->symbol));
   }
   return portfolio;
 }

@@ -41,6 +41,25 @@ std::optional<Table> standard_table(const Row& first) {
 
 }  // namespace
 
+void give_standard_costs(Table& table, bool overrules) {
+  Row header;
+  for (const Column& column : table.columns) header.cells.push_back(column.header);
+  const std::optional<Table> standard = table.has_header() ? standard_table(header) : std::nullopt;
+  if (!standard || !standard->has_header()) return;
+  for (std::size_t number = 0; number < table.columns.size(); ++number) {
+    Column& column = table.columns[number];
+    Column defined = standard->columns[number];
+    const bool has_no_role = column.role == Role::kListed && column.means.empty();
+    if (cost_kind(defined.means) == nullptr || column.counts() || column.role == Role::kSymbol ||
+        !(has_no_role || overrules))
+      continue;
+    if (column.role != Role::kListed) column = {column.header};
+    column.means = std::move(defined.means);
+    column.open = false;
+    if (column.values.empty() || overrules) column.values.merge(defined.values);
+  }
+}
+
 std::optional<Layout> standard_layout(const Sheet& sheet) {
   std::optional<Table> table = sheet.rows.empty() ? std::nullopt : standard_table(sheet.rows.front());
   if (!table) return {};

@@ -192,6 +192,10 @@ std::pair<std::string, const Rule*> listing_of(const Column& column, std::string
   if (const std::string literal = folded(cell);
       column.values.contains(literal) || needs_own_choice(column, cell, shape))
     return listing(literal);
+  // A short's cost may share its minus. Beside a long, one may say that the row is short.
+  if (shape == kNegative && quantity && quantity->sign() < 0 && cost_kind(column.means) != nullptr &&
+      !column.values.contains(kNegative))
+    return listing(kNumber);
   const bool may_be_date = shape == kDate || (shape == kNumber && cell.size() == 8 && cell.starts_with("20"));
   return listing(may_be_date && !column.values.contains(shape) && column.values.contains(kOneDate) ? kOneDate
                                                                                                    : shape);

@@ -17,4 +17,10 @@ bool lacks_announcement(const config::TerminalConfig& config);
 
 std::optional<config::HostPort> announced_daemon(const config::TerminalConfig& config);
 
+/// The packaged daemon also posts its address where every user can read it, since it keeps what they save for
+/// sheets. Any other daemon gets nothing. Throws std::system_error.
+[[nodiscard]] os::Descriptor announce_service(const config::TerminalConfig& config,
+                                              const config::HostPort& address);
+std::optional<config::HostPort> announced_service(const config::TerminalConfig& config);
+
 }  // namespace kestrel::cli

@@ -162,6 +162,11 @@ void DaemonClient::follow(DaemonCall call, Duration interval, const Format& form
   }
 }
 
+bool DaemonClient::is_there() const {
+  return post(
+      {.path = "/v1/feed"}, [] { return kWatchPatience; }, [](const std::string&) { return true; });
+}
+
 std::string DaemonClient::silence() const {
   return fmt::format("the daemon at {} is not answering", address_.to_string());
 }

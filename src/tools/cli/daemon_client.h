@@ -32,6 +32,10 @@ class DaemonClient {
   /// the address is loopback.
   DaemonClient(config::HostPort address, FeedId feed, Announcement announcement = {});
 
+  [[nodiscard]] const config::HostPort& address() const { return address_; }
+  /// Whether it replies at all.
+  [[nodiscard]] bool is_there() const;
+
   /// Makes an answer's JSON into what is to be printed, after which that answer has its last check.
   using Format = std::function<std::string(const std::string&)>;
   using Print = std::function<void(const std::string&)>;

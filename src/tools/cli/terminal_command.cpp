@@ -145,7 +145,16 @@ struct RunTerminal {
     access.secret_file = local_access.secret_file = settings.state_folder / "page.key";
     os::Descriptor announcement;
     bool warned = false;
+    os::Descriptor service;
+    const auto announce_to_users = [&](const config::HostPort& taken) {
+      try {
+        service = announce_service(settings, taken);
+      } catch (const std::system_error& error) {
+        spdlog::warn("Other users' saves for sheets will need --daemon: {}", error.what());
+      }
+    };
     const auto announce = [&](const config::HostPort& taken) {
+      if (service.get() < 0 && !warned) announce_to_users(taken);
       try {
         announcement = announce_daemon(settings, taken);
       } catch (const std::system_error& error) {  // A full disk must not keep a terminal from starting.
@@ -163,7 +172,8 @@ struct RunTerminal {
     spdlog::info("Serving {}://{}/", access.tls ? "https" : "http", gateway.address().to_string());
     std::optional<http::Gateway> local;
     if (local_address) {
-      local.emplace(*terminal, settings.feed, layouts, *local_address, local_access, nullptr, files.routes());
+      local.emplace(*terminal, settings.feed, layouts, *local_address, local_access, announce_to_users,
+                    files.routes());
       spdlog::info("Serving http://{}/", local->address().to_string());
     }
     std::optional<http::PageServer> metrics;

@@ -44,6 +44,8 @@ RecordMaker::RecordMaker(const Source& source, const Schema& schema)
       key_pattern_(source.key.pattern, RE2::Quiet),
       keys_(source),
       is_price_(rule_flags(schema, "price")),
+      dates_actions_(rule_flags(schema, "action_date")),
+      feeds_times_({}, utc_offset_of(schema)),
       values_(schema.fields.size()),
       decimals_(schema.fields.size()) {
   for (std::size_t column = 0; column < source.columns.size(); ++column) {
@@ -147,6 +149,9 @@ const Row& RecordMaker::read(const csv::TableRow& row) {
   for (std::size_t at = 0; at < fields_.size() && !is_delete_; ++at) {
     const FieldIndex field = fields_[at];
     values_[field] = cells_[at].value(row, schema_.fields[field]);
+    // A terminal knows a split's bare day by its midnight in the feed's zone, which may not be this file's.
+    if (auto* time = dates_actions_[field] ? std::get_if<std::int64_t>(&values_[field]) : nullptr)
+      *time = cells_[at].times().with_day_moved(*time, feeds_times_);
     if (std::holds_alternative<std::int64_t>(values_[field]) &&
         schema_.fields[field].type != FieldType::kTimestamp)
       watch_number(csv::trimmed(cells_[at].written(row)), field, row.line);

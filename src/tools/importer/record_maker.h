@@ -62,8 +62,10 @@ class RecordMaker {
   RE2 key_pattern_;
   KeyJoiner keys_;
   std::vector<ColumnReader> cells_;
-  std::vector<FieldIndex> fields_;  ///< One for each of `cells_`.
-  std::vector<bool> is_price_;      ///< By field.
+  std::vector<FieldIndex> fields_;   ///< One for each of `cells_`.
+  std::vector<bool> is_price_;       ///< By field.
+  std::vector<bool> dates_actions_;  ///< By field.
+  TimeSpelling feeds_times_;
   std::optional<std::size_t> delete_column_;
   bool is_delete_ = false;
   Row values_;
