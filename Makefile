@@ -105,7 +105,7 @@ real-time: programs
 	$(call pytest,$(call per_four,2),real_time)
 
 real-time-unit: everything
-	$(CTEST) --test-dir build -L real_time
+	$(CTEST) --test-dir build -L real_time -j$(call per_four,2)
 
 # From joined sources, as in a fresh clone, so that this way of building is tested too.
 packages: setup
@@ -146,7 +146,7 @@ sanitized-real-time: programs sanitized-program
 	$(call sanitized_pytest,$(call per_four,1),real_time)
 
 sanitized-real-time-unit: sanitized-build
-	$(CTEST) --test-dir build/sanitize -L real_time
+	$(CTEST) --test-dir build/sanitize -L real_time -j$(call per_four,2)
 
 # A build of its own, since the fuzzers' counters would halve the speed of every other test.
 fuzz-build: setup
