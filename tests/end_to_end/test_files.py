@@ -9,6 +9,7 @@ from harness import kestrel, wait_until
 from lines import carrying_air, terminal_on
 from rig import programs
 from terminal_daemon import Daemon
+from test_server_changes import move
 from test_server_machine_faults import with_wall_clock
 
 FILE_FLOW = 9
@@ -91,6 +92,19 @@ def test_a_manifest_that_comes_before_its_file_does_not_end_the_sender(make_feed
         wait_until(lambda: "The earlier signing stays on air" in log.read_text(), "the sender's warning")
         later.rename(file)
         wait_until(lambda: file_at(daemon, file.name).get("sha256", first) != first, "the second file")
+
+
+def test_a_running_sender_follows_a_server_that_has_moved(make_feed, tmp_path):
+    feed, file = make_feed(servers=3), tmp_path / "rates.csv"
+    file.write_text("one")
+    with sending(feed, file, "--root", feed.folder / "root.key"):
+        with Daemon(feed, tmp_path / "first") as daemon:
+            wait_until(lambda: file_at(daemon, file.name), "the file before the move")
+        moved = move(feed, feed.servers[2], "127.0.9.1")
+        handover = "handover", feed.servers[0].config, "--to", moved.name
+        wait_until(lambda: kestrel(*handover, check=False).returncode == 0, "the handover")
+        with Daemon(feed, tmp_path / "second") as daemon:
+            wait_until(lambda: file_at(daemon, file.name), "the file after it")
 
 
 def test_a_fast_clock_signs_nothing_that_airs(make_feed, tmp_path):

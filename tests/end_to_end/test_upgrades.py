@@ -204,10 +204,11 @@ def test_no_release_runs_that_another_user_could_have_written(tmp_path):
     for path in releases, releases / number, releases / number / "kestrel":
         path.chmod(0o755)
 
-    def read():
-        return kestrel("read", "--help", env=os.environ | {"KESTREL_RELEASES": str(releases)})
+    def read(*options):
+        return kestrel("read", *options, "--help", env=os.environ | {"KESTREL_RELEASES": str(releases)})
 
     assert read().stdout == "launched\n"
+    assert "launched" not in read("--archive", tmp_path).stdout
     releases.chmod(0o777)
     done = read()
     assert "launched" not in done.stdout and "can be changed by another user" in done.stderr

@@ -43,6 +43,7 @@ class FileSender {
     offer_more();
   } catch (const peers::PeerError&) {
     broadcaster_.reset();
+    config_.follow_stored_list();
     throw;
   }
 
