@@ -1,19 +1,18 @@
 #include "server/loads/live_values.h"
 
-#include <set>
-
 #include "base/record/text.h"
 #include "server/loads/turns.h"
 
 namespace kestrel::loads {
 
 LiveValues::LiveValues(const Batch& batch, const Schema& schema, const Streams& streams,
-                       const WrittenFields& new_fields, const KeyWrites& new_keys)
-    : batch_(batch), keys_(streams.keys), new_keys_(new_keys) {
+                       const WrittenFields& new_fields, const OriginDraft& origins)
+    : batch_(batch), keys_(streams.keys), origins_(origins) {
   const std::size_t fields = schema.fields.size();
   for (const SourceClaim& claim : batch.claims) {
     if (claim.kind != SourceClaim::Kind::kKeep) continue;
     keeps_.resize(fields);
+    taken_.insert(claim.keys.begin(), claim.keys.end());
     for (std::size_t at = 0; at + 1 < claim.adopted.size(); at += 2) {
       if (std::max(claim.adopted[at], claim.adopted[at + 1]) >= fields)
         throw InputError("KEEP names a field that the feed lacks");
@@ -41,13 +40,7 @@ LiveValues::LiveValues(const Batch& batch, const Schema& schema, const Streams& 
   }
 }
 
-std::uint64_t LiveValues::written_of(std::string_view key) const {
-  const std::uint64_t hash = key_hash(key);
-  const auto found = new_keys_.find(hash);
-  return keys_.fields_of(hash) | (found == new_keys_.end() ? 0 : found->second);
-}
-
-LiveValues::Liveness LiveValues::liveness_of(std::string_view key, std::uint64_t written,
+LiveValues::Liveness LiveValues::liveness_of(std::string_view key, const KeyOrigins& origins,
                                              FieldIndex field) const {
   Liveness liveness = Liveness::kNone;
   if (field == kKeyField || field >= keeps_.size()) return liveness;
@@ -56,18 +49,18 @@ LiveValues::Liveness LiveValues::liveness_of(std::string_view key, std::uint64_t
     const FieldIndex streamed = writers.first;
     if (!key.starts_with(prefix)) continue;
     if (streamed == kKeyField) return Liveness::kLive;
-    if ((written & write_bit_of(streamed)) != 0 && std::ranges::any_of(streams_.at(writers), has_key))
+    if (origins.of(streamed).may_be_written() && std::ranges::any_of(streams_.at(writers), has_key))
       liveness = keys_.is_full() ? Liveness::kUnknown : Liveness::kLive;
   }
   return liveness;
 }
 
 bool LiveValues::may_keep(const CommandView& command) const {
-  if (keeps_.empty() || command.kind != Command::Kind::kSet) return false;
-  const std::uint64_t written = written_of(command.key);
+  if (keeps_.empty() || command.kind != Command::Kind::kSet || taken_.contains(command.key)) return false;
+  const KeyOrigins origins = origins_.of(command.key);
   bool keeps = false;
   command.for_each_field([&](FieldIndex field, ValueView /*value*/) {
-    keeps = keeps || liveness_of(command.key, written, field) != Liveness::kNone;
+    keeps = keeps || liveness_of(command.key, origins, field) != Liveness::kNone;
   });
   return keeps;
 }
@@ -86,12 +79,12 @@ Batch LiveValues::lessened(const std::vector<CommandResult>& records) const {
   rest.commands.rewrite([&](Command& command) {
     const auto row = rows.find(command.key);
     if (row == rows.end() || command.kind != Command::Kind::kSet) return;
-    const std::uint64_t written = written_of(command.key);
+    const KeyOrigins origins = origins_.of(command.key);
     std::erase_if(command.fields, [&](const std::pair<FieldIndex, Value>& given) {
       const Value& held = given.first < row->second->size() ? (*row->second)[given.first] : none;
       // A key that joins a source takes the values that it lacks.
       if (!has_value(held) && joining.contains(command.key)) return false;
-      const Liveness liveness = liveness_of(command.key, written, given.first);
+      const Liveness liveness = liveness_of(command.key, origins, given.first);
       if (liveness == Liveness::kUnknown && held != given.second)
         throw InputError(std::string(kOutdatedCode) + " a stream may have written " + in_quotes(command.key) +
                          " since this load looked");

@@ -2,10 +2,12 @@
 // begun to write a value since, so the same rule is applied again at the commit.
 #pragma once
 
+#include <set>
+
 #include "base/record/batch.h"
 #include "base/record/schema.h"
 #include "base/record/write_scope.h"
-#include "server/loads/streams.h"
+#include "server/loads/origin_draft.h"
 
 namespace kestrel::loads {
 
@@ -20,7 +22,7 @@ class LiveValues {
   /// The last two are what the version's earlier batches add to `streams`. All must outlive it. Throws
   /// InputError for a bad claim.
   LiveValues(const Batch& batch, const Schema& schema, const Streams& streams,
-             const WrittenFields& new_fields, const KeyWrites& new_keys);
+             const WrittenFields& new_fields, const OriginDraft& origins);
 
   /// Whether this command of the batch sets a value that would be live, if its key were listed and in use.
   [[nodiscard]] bool may_keep(const CommandView& command) const;
@@ -37,12 +39,12 @@ class LiveValues {
     Writers writers;
   };
 
-  [[nodiscard]] std::uint64_t written_of(std::string_view key) const;
-  [[nodiscard]] Liveness liveness_of(std::string_view key, std::uint64_t written, FieldIndex field) const;
+  [[nodiscard]] Liveness liveness_of(std::string_view key, const KeyOrigins& origins, FieldIndex field) const;
 
   const Batch& batch_;
   const WrittenKeys& keys_;
-  const KeyWrites& new_keys_;
+  const OriginDraft& origins_;
+  std::set<std::string_view> taken_;                     ///< The keys of which the batch keeps nothing.
   std::vector<std::vector<Keep>> keeps_;                 ///< By field. Empty if the batch claims none.
   std::vector<WriteScope> scopes_;                       ///< Of the streams.
   std::map<Writers, std::vector<std::size_t>> streams_;  ///< Those of each field that a claim asks about.

@@ -13,7 +13,8 @@ constexpr std::uint64_t kHasTurns = 2;
 constexpr std::uint64_t kHasSetsAndNotes = 4;  ///< Only from release 0.4.0.
 constexpr std::uint64_t kHasSetsAndSources = 8;
 constexpr std::uint64_t kHasStreamed = 16;
-constexpr std::uint64_t kHasStreamedKeys = 32;
+constexpr std::uint64_t kHasStreamedKeys = 32;  ///< Only from release 0.7.0.
+constexpr std::uint64_t kHasOrigins = 64;
 // The flags of the state. Release 0.3.0 had only the first, and then series ids of 32 bits.
 constexpr std::uint64_t kHasLedger = 1;
 constexpr std::uint64_t kHasTurnsAndLongIds = 2;
@@ -65,6 +66,7 @@ void LoadState::apply(const LoadChanges& changes, std::size_t most_retired) {
   update(turns, changes.turns);
   streams.add(changes.streamed);
   streams.keys.add(changes.streamed_keys);
+  streams.keys.apply(changes.origins);
   for (const auto& [name, is_noted] : changes.series_prefixes) {
     series_prefixes.erase(name);
     if (is_noted) series_prefixes[name] = true;
@@ -121,9 +123,9 @@ void write_load_changes(Writer& out, const LoadChanges& changes) {
   const bool changes_ledger = changes.ledger != LedgerChanges();
   out.varint((changes.unfinished ? kHasLoads : 0) | (changes.turns.empty() ? 0 : kHasTurns) |
              (changes_ledger ? kHasSetsAndSources : 0) | (changes.streamed.empty() ? 0 : kHasStreamed) |
-             (changes.streamed_keys.empty() ? 0 : kHasStreamedKeys));
+             (changes.origins.empty() ? 0 : kHasOrigins));
   if (!changes.streamed.empty()) write_written_fields(out, changes.streamed);
-  if (!changes.streamed_keys.empty()) write_key_writes(out, changes.streamed_keys);
+  if (!changes.origins.empty()) write_origin_changes(out, changes.origins);
   if (changes.unfinished) write_loads(out, *changes.unfinished);
   if (!changes.turns.empty()) write_turns(out, changes.turns);
   write_ledger_changes(out, changes.ledger.keys);
@@ -134,9 +136,10 @@ void write_load_changes(Writer& out, const LoadChanges& changes) {
 
 LoadChanges read_load_changes(Reader& in) {
   LoadChanges changes;
-  const std::uint64_t flags = in.bounded(2 * kHasStreamedKeys - 1);
+  const std::uint64_t flags = in.bounded(2 * kHasOrigins - 1);
   if ((flags & kHasStreamed) != 0) changes.streamed = read_written_fields(in);
   if ((flags & kHasStreamedKeys) != 0) changes.streamed_keys = read_key_writes(in);
+  if ((flags & kHasOrigins) != 0) changes.origins = read_origin_changes(in);
   if ((flags & kHasLoads) != 0) changes.unfinished = read_loads(in);
   if ((flags & kHasTurns) != 0) changes.turns = read_turns(in);
   changes.ledger.keys = read_ledger_changes(in, (flags & (kHasSetsAndNotes | kHasSetsAndSources)) != 0);

@@ -34,7 +34,8 @@ struct LoadChanges {
   Turns turns;                     ///< Those that were taken.
   SeriesPrefixes series_prefixes;  ///< Only from release 0.4.0.
   WrittenFields streamed;          ///< Those that each publisher writes outside a load for the first time.
-  KeyWrites streamed_keys;         ///< Likewise for each key.
+  KeyWrites streamed_keys;         ///< Only from release 0.7.0.
+  OriginChanges origins;
 
   bool operator==(const LoadChanges&) const = default;
 };

@@ -269,6 +269,41 @@ TEST(KeyFilter, ClaimsNoNewKeyAfterTenMillion) {
   expect_failure("new keys", [&] { EXPECT_EQ(claimed, 0) << "it claims new keys"; });
 }
 
+TEST(KeyOrigins, DoubtsEachFieldOfABitThatAnEarlierReleaseSet) {
+  using enum Origin::Kind;
+  WrittenKeys keys;
+  keys.add({{7, KeyOrigins::bit_of(1) | KeyOrigins::bit_of(9)}});
+  KeyOrigins origins(keys.words_of(7), 70);
+  EXPECT_EQ(origins.of(9).kind, kWritten);
+  EXPECT_EQ(origins.of(65).kind, kShared);
+  origins.set(1, {kWritten, 5});
+  origins = KeyOrigins(origins.words(), 70);
+  EXPECT_EQ(origins.of(1), (Origin{kWritten, 5}));
+  EXPECT_EQ(origins.of(65).kind, kShared);
+  origins.set(65, {});
+  origins.set(1, {});
+  EXPECT_EQ(origins.words(), std::vector{KeyOrigins::bit_of(9)});
+}
+
+TEST(KeyOrigins, KnowAValueAtAnyScale) {
+  const auto print = [](std::int64_t number, std::uint8_t scale) {
+    return print_of({.type = FieldType::kDecimal, .scale = scale}, number);
+  };
+  EXPECT_EQ(print(1050, 2), print(105, 1));
+  EXPECT_EQ(print(1000, 2), print(10, 0));
+  EXPECT_NE(print(1000, 2), print(100, 2));
+}
+
+TEST(Streams, KeepWhatAForgottenPublisherWrote) {
+  Streams streams{.written = {{1, FieldSet().set(3)}}, .predate_record = true};
+  streams.terms = {
+      {1, {"quotes"}}, {2, {.name = "heir", .forebears = {1}}}, {3, {.name = "old", .has_streamed = true}}};
+  streams.change_terms({{2, {"heir"}}}, [](PublisherId id) { return id == 2; });
+  EXPECT_TRUE(streams.beside(4).at(0).streams(3, "bid"));
+  EXPECT_EQ(streams.others(4).gone, FieldSet().set(3));
+  EXPECT_TRUE(streams.others(4).has_unrecorded);
+}
+
 TEST(LoadState, OpensWithTheFilterOfAnEarlierRelease) {
   // No unfinished load, the flags of turns and of a filter, and no turn. Then 4,096 blocks, of which one is
   // there.

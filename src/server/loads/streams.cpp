@@ -5,6 +5,9 @@
 namespace kestrel::loads {
 namespace {
 
+/// In the written fields, it stands for those who left before the record had any of theirs.
+constexpr PublisherId kUnrecorded = UINT64_MAX;
+
 void write_field_set(Writer& out, const FieldSet& fields) {
   out.varint(fields.count());
   for (std::size_t field = 0; field < fields.size(); ++field) {
@@ -20,38 +23,44 @@ FieldSet read_field_set(Reader& in) {
 
 }  // namespace
 
-std::uint64_t WrittenKeys::fields_of(std::uint64_t hash) const {
-  if (is_full()) return UINT64_MAX;
-  const std::span<const SeriesId> stored = keys_.listers_of(hash);
-  return stored.empty() ? 0 : stored.front();
-}
-
-void WrittenKeys::add(const KeyWrites& writes) {
-  for (const auto& [hash, fields] : writes) {
-    const std::uint64_t known = fields_of(hash);
-    if ((fields & ~known) == 0) continue;
-    keys_.apply({{known | fields}, {hash}});
-    count_ += known == 0 ? 1 : 0;
-  }
-  if (is_full()) keys_ = {};
-}
-
-void WrittenKeys::write(Writer& out) const {
-  out.varint(count_);
-  for (std::size_t piece = 0; keys_.started() && piece < KeyLedger::kPieces; ++piece)
-    keys_.write_piece(piece, out);
-}
-
-WrittenKeys WrittenKeys::read(Reader& in) {
-  WrittenKeys keys;
-  keys.count_ = in.bounded(kMost + 1);
-  for (std::size_t piece = 0; keys.count_ > 0 && !keys.is_full() && piece < KeyLedger::kPieces; ++piece)
-    keys.keys_.read_piece(in);
-  return keys;
-}
-
 void Streams::add(const WrittenFields& more) {
   for (const auto& [publisher, fields] : more) written[publisher] |= fields;
+}
+
+void Streams::change_terms(std::map<PublisherId, StreamTerms> next,
+                           const std::function<bool(PublisherId)>& is_known) {
+  for (const auto& [id, before] : terms) {
+    const auto after = next.find(id);
+    if (after == next.end()) {
+      if (predate_record && before.has_streamed && !written.contains(id)) written[kUnrecorded] = {};
+      continue;
+    }
+    for (const PublisherId forebear : before.forebears) {
+      if (written.contains(forebear) && std::ranges::count(after->second.forebears, forebear) == 0)
+        written[id] |= written[forebear];
+    }
+  }
+  terms = std::move(next);
+  FieldSet forgotten;
+  for (auto at = written.begin(); at != written.end();) {
+    const bool stays = at->first == kAnonymous || at->first == kUnrecorded || is_known(at->first);
+    if (!stays) forgotten |= at->second;
+    at = stays ? std::next(at) : written.erase(at);
+  }
+  if (forgotten.any()) written[kAnonymous] |= forgotten;
+}
+
+OtherWriters Streams::others(PublisherId loader) const {
+  OtherWriters others{.has_unrecorded = written.contains(kUnrecorded)};
+  FieldSet of_others;
+  for (const auto& [publisher, fields] : written) {
+    const auto its_terms = terms.find(publisher);
+    const bool is_gone = its_terms == terms.end();
+    if (is_gone) others.gone |= fields;
+    (publisher == loader && !is_gone && its_terms->second.is_occasional ? others.own : of_others) |= fields;
+  }
+  others.own &= ~of_others;
+  return others;
 }
 
 std::vector<Stream> Streams::beside(PublisherId loader) const {
@@ -88,21 +97,14 @@ WrittenFields read_written_fields(Reader& in) {
   return written;
 }
 
-void write_key_writes(Writer& out, const KeyWrites& writes) {
-  out.varint(writes.size());
-  for (const auto& [hash, fields] : writes) {
-    out.fixed(hash);
-    out.varint(fields);
-  }
+void write_other_writers(Writer& out, const OtherWriters& others) {
+  write_field_set(out, others.gone);
+  write_field_set(out, others.own);
+  out.varint(others.has_unrecorded ? 1 : 0);
 }
 
-KeyWrites read_key_writes(Reader& in) {
-  KeyWrites writes;
-  for (auto left = in.bounded(in.remaining()); left > 0; --left) {
-    const auto hash = in.fixed<std::uint64_t>();
-    writes[hash] = in.varint();
-  }
-  return writes;
+OtherWriters read_other_writers(Reader& in) {
+  return {read_field_set(in), read_field_set(in), in.bounded(1) == 1};
 }
 
 void write_streams(Writer& out, const std::vector<Stream>& streams) {

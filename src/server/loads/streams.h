@@ -8,35 +8,12 @@
 #include "base/record/bytes.h"
 #include "base/record/limits.h"
 #include "base/record/publisher_id.h"
-#include "server/loads/key_ledger.h"
+#include "server/loads/origins.h"
 
 namespace kestrel::loads {
 
 using FieldSet = std::bitset<kMaxFields>;
 using WrittenFields = std::map<PublisherId, FieldSet>;
-
-/// By the hashes of keys, the fields that were written. Those that are 64 apart share a bit.
-using KeyWrites = std::map<std::uint64_t, std::uint64_t>;
-constexpr std::uint64_t write_bit_of(FieldIndex field) { return std::uint64_t{1} << field % 64U; }
-
-/// The keys, as long as they are few enough that looking up every write costs little. A copy is cheap.
-class WrittenKeys {
- public:
-  static constexpr std::size_t kMost = std::size_t{1} << 17U;
-
-  /// As in KeyWrites. Beyond kMost keys it forgets them, and any field may have been written.
-  [[nodiscard]] std::uint64_t fields_of(std::uint64_t hash) const;
-  [[nodiscard]] bool is_full() const { return count_ > kMost; }
-  void add(const KeyWrites& writes);
-
-  void write(Writer& out) const;
-  /// Throws FormatError.
-  static WrittenKeys read(Reader& in);
-
- private:
-  KeyLedger keys_;
-  std::size_t count_ = 0;
-};
 
 /// What the table of publishers says of one that may write.
 struct StreamTerms {
@@ -66,23 +43,38 @@ struct Stream {
   }
 };
 
+/// What a loader is told of writers that are none of the streams.
+struct OtherWriters {
+  FieldSet
+      gone;      ///< The fields of publishers that may no longer write. Their values may still be the latest.
+  FieldSet own;  ///< Those that only the loader has written, as an occasional publisher.
+  bool has_unrecorded = false;  ///< One that has gone may have streamed before the record began.
+};
+
 struct Streams {
   WrittenFields written;
   WrittenKeys keys;
-  bool predate_record = false;               ///< The feed comes from a release that did not keep `written`.
+  /// The feed has values from before this record began: from release 0.6.0 or earlier, or from a rebuild's
+  /// file.
+  bool predate_record = false;
   std::map<PublisherId, StreamTerms> terms;  ///< Not stored, since the table of publishers is.
 
   void add(const WrittenFields& more);
+  /// For a new table of publishers. `is_known` says whether it still has a row for one. Nothing that was
+  /// written is forgotten with its writer.
+  void change_terms(std::map<PublisherId, StreamTerms> next,
+                    const std::function<bool(PublisherId)>& is_known);
   /// As the publisher `loader` sees them. Its own occasional writes are corrections, which its files replace.
   [[nodiscard]] std::vector<Stream> beside(PublisherId loader) const;
+  [[nodiscard]] OtherWriters others(PublisherId loader) const;
 };
 
 void write_written_fields(Writer& out, const WrittenFields& written);
-void write_key_writes(Writer& out, const KeyWrites& writes);
+void write_other_writers(Writer& out, const OtherWriters& others);
 void write_streams(Writer& out, const std::vector<Stream>& streams);
 /// These throw FormatError.
 WrittenFields read_written_fields(Reader& in);
-KeyWrites read_key_writes(Reader& in);
+OtherWriters read_other_writers(Reader& in);
 std::vector<Stream> read_streams(Reader& in);
 
 }  // namespace kestrel::loads

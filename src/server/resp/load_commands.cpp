@@ -70,7 +70,7 @@ LoadStep parse_step(const Schema& schema, Words words) {
     throw InputError(
         fmt::format("unknown subcommand {}: use BEGIN, PART, END, CLEAR, TURN, HOLD, "
                     "LIST, ADOPT, SHARE, IMPORT, DROP, DOUBT, RELEASE, DELETE, SOURCE, RENAME, RETIRE, KEEP, "
-                    "KEEPANY or UPDATES",
+                    "KEEPANY, TAKE or UPDATES",
                     in_quotes(words[1])));
   }
   return step;
@@ -92,6 +92,7 @@ std::vector<std::string> prefixes_to_roll(const PublisherAccount& account) {
 
 /// A file may repeat, unchanged, keys that its publisher may not delete. Those stay with their sources.
 void confine(SourceClaim& claim, const PublisherAccount& account) {
+  if (claim.kind == SourceClaim::Kind::kKeep) return;
   const WriteScope own{.key_prefixes = prefixes_to_roll(account)};
   std::erase_if(claim.keys,
                 [&](const std::string& key) { return own.key_prefixes.empty() || !own.has_key(key); });
@@ -100,7 +101,7 @@ void confine(SourceClaim& claim, const PublisherAccount& account) {
 
 std::optional<SourceClaim::Kind> kind_of_claim(std::string_view word) {
   using enum SourceClaim::Kind;
-  constexpr std::array<std::pair<std::string_view, SourceClaim::Kind>, 14> kKinds{
+  constexpr std::array<std::pair<std::string_view, SourceClaim::Kind>, 15> kKinds{
       {{"list", kList},
        {"adopt", kList},
        {"share", kShare},
@@ -114,6 +115,7 @@ std::optional<SourceClaim::Kind> kind_of_claim(std::string_view word) {
        {"retire", kRetire},
        {"keep", kKeep},
        {"keepany", kKeep},
+       {"take", kKeep},
        {"updates", kUpdatesOnly}}};
   for (const auto& [name, kind] : kKinds) {
     if (is_named(word, name)) return kind;
@@ -132,9 +134,16 @@ SourceClaim parse_keep(const Schema& schema, Words words) {
   return claim;
 }
 
+/// The words are the keys that the batch's KEEP commands pass over.
+SourceClaim parse_take(Words words) {
+  expect_words(words, 3, SIZE_MAX);
+  std::ranges::for_each(words.subspan(2), check_key);
+  return {.kind = SourceClaim::Kind::kKeep, .keys = {words.begin() + 2, words.end()}};
+}
+
 SourceClaim parse_claim(const Schema& schema, SourceClaim::Kind kind, Words words) {
   using enum SourceClaim::Kind;
-  if (kind == kKeep) return parse_keep(schema, words);
+  if (kind == kKeep) return is_named(words[1], "take") ? parse_take(words) : parse_keep(schema, words);
   SourceClaim claim{.kind = kind};
   if (kind == kUpdatesOnly) {
     expect_words(words, 2, 2);
@@ -205,6 +214,7 @@ std::string list_streams(PublisherId own, const loads::LoadState& state) {
   loads::write_streams(streams_out, state.streams.beside(own));
   streams_out.varint(state.streams.predate_record ? 1 : 0);
   state.streams.keys.write(streams_out);
+  loads::write_other_writers(streams_out, state.streams.others(own));
   std::string text;
   RespWriter(text).bulk(as_text(bytes));
   return text;

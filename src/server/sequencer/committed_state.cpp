@@ -38,33 +38,28 @@ std::set<PublisherId> all_heirs_of(PublisherId forebear, const publishers::Publi
 
 void take_terms(loads::Streams& streams, const publishers::PublisherTable& table,
                 const publishers::Silence& silence) {
-  streams.terms.clear();
+  std::map<PublisherId, loads::StreamTerms> next;
   // Nothing is known of what the writer of a feed without publishers has done.
-  if (table.is_open()) streams.terms[kAnonymous] = {.has_streamed = true};
+  if (table.is_open()) next[kAnonymous] = {.has_streamed = true};
   for (const auto& [id, row] : table.rows) {
     if (!row.removed())
-      streams.terms[id] = {row.name, row.rights.key_prefixes, row.rights.fields, row.occasional,
-                           silence.conduct_of(id).streams};
+      next[id] = {row.name, row.rights.key_prefixes, row.rights.fields, row.occasional,
+                  silence.conduct_of(id).streams};
   }
   for (const auto& [id, row] : table.rows) {
     for (const PublisherId heir : all_heirs_of(id, table)) {
-      if (const auto terms = streams.terms.find(heir); terms != streams.terms.end()) {
+      if (const auto terms = next.find(heir); terms != next.end()) {
         terms->second.forebears.push_back(id);
         terms->second.has_streamed |= silence.conduct_of(id).streams;
       }
     }
   }
+  streams.change_terms(std::move(next), [&](PublisherId id) { return table.rows.contains(id); });
 }
 
 /// `silence` is as the entry before leaves it.
 void follow_publishers(loads::Streams& streams, const Entry& entry, const publishers::Silence& silence) {
-  if (entry.controls) {
-    const publishers::PublisherTable& table = entry.controls->publishers;
-    take_terms(streams, table, silence);
-    std::erase_if(streams.written, [&](const auto& known) {
-      return known.first != kAnonymous && !table.rows.contains(known.first);
-    });
-  }
+  if (entry.controls) take_terms(streams, entry.controls->publishers, silence);
   for (const auto& [id, sign] : entry.signs_of_life) {
     if (sign.live && streams.terms.contains(id)) streams.terms[id].has_streamed = true;
   }

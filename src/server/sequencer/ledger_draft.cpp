@@ -34,7 +34,10 @@ std::vector<loads::LedgerChange> as_ledger_changes(
 }  // namespace
 
 LedgerDraft::LedgerDraft(const store::ChannelStores& store, const loads::LoadState& loads)
-    : store_(store), loads_(loads), mark_(drop_mark_of(store.schema())) {}
+    : store_(store),
+      loads_(loads),
+      mark_(drop_mark_of(store.schema())),
+      origins_(store.schema(), loads.streams, [&store](std::string_view key) { return store.row_of(key); }) {}
 
 LedgerDraft::Standing LedgerDraft::standing_of(std::string_view key) const {
   const std::uint64_t hash = loads::key_hash(key);
@@ -87,7 +90,7 @@ void LedgerDraft::check_room_for_marks(const std::vector<std::string>& keys) con
 }
 
 std::optional<Batch> LedgerDraft::without_live_values(const Batch& batch, store::Planner& planner) const {
-  const loads::LiveValues live(batch, store_.schema(), loads_.streams, streamed_, streamed_keys_);
+  const loads::LiveValues live(batch, store_.schema(), loads_.streams, streamed_, origins_);
   Batch reads;
   for (const CommandView command : batch.commands) {
     if (!live.may_keep(command)) continue;
@@ -117,9 +120,11 @@ std::vector<CommandResult> LedgerDraft::plan(const Batch& batch, store::Planner&
   std::vector<CommandResult> results =
       only_updates ? planner.add(without_listing(writes)) : planner.add(writes);
   if (changed) sources_ = std::move(changed);
+  note_load(batch, writes, only_updates);
   for (std::size_t at = 0; at < results.size(); ++at) follow(batch.commands[at], results[at]);
   for (std::size_t at = 0; at < numbers.size(); ++at) {
     const SourceClaim& claim = batch.claims[at];
+    if (claim.kind == kKeep) continue;
     for (const std::string& key : claim.keys) {
       // No source has a tape's entries, whatever an earlier release has put in the ledger.
       if (is_tape_key(key)) continue;
@@ -134,6 +139,7 @@ void LedgerDraft::follow(const Batch& batch, std::span<const CommandResult> resu
                          store::Planner& planner) {
   for (std::size_t at = 0; at < results.size(); ++at) follow(batch.commands[at], results[at]);
   if (batch.load_steps.empty()) note_stream(batch, results);
+  if (!batch.load_steps.empty()) note_load(batch, batch, false);
   plan_consequences(planner);
 }
 
@@ -169,7 +175,7 @@ void LedgerDraft::note_stream(const Batch& batch, std::span<const CommandResult>
   for (std::size_t at = 0; at < results.size(); ++at) {
     const CommandView command = batch.commands[at];
     if (command.kind == Command::Kind::kRead || command.kind == Command::Kind::kAppend) continue;
-    if (!loads_.streams.keys.is_full()) note_key(command);
+    origins_.note_write(command);
     // A program that lists a key gives it every field, and need not go on to stream any.
     if ((command.written & unknown) == 0 || (results[at].listed && !store_.has(command.key))) continue;
     command.for_each_field([&](FieldIndex field, ValueView /*value*/) {
@@ -178,16 +184,12 @@ void LedgerDraft::note_stream(const Batch& batch, std::span<const CommandResult>
   }
 }
 
-void LedgerDraft::note_key(const CommandView& command) {
-  FieldMask fields = command.written;
-  // The mask of a command that only clears fields does not name them.
-  if (fields == kWholeRecord) {
-    fields = 0;
-    command.for_each_field(
-        [&](FieldIndex field, ValueView /*value*/) { fields |= FieldMask{1} << (field % 64U); });
+void LedgerDraft::note_load(const Batch& sent, const Batch& taken, bool only_updates) {
+  for (std::size_t at = 0; at < sent.commands.size(); ++at) {
+    const CommandView command = sent.commands[at];
+    if (command.kind != Command::Kind::kSet) continue;
+    only_updates ? origins_.note_correction(command) : origins_.note_listing(command, taken.commands[at]);
   }
-  const std::uint64_t hash = loads::key_hash(command.key);
-  if ((fields & ~loads_.streams.keys.fields_of(hash)) != 0) streamed_keys_[hash] |= fields;
 }
 
 bool LedgerDraft::empties_mark(const CommandView& command) const {

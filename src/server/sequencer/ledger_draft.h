@@ -4,6 +4,7 @@
 #include <map>
 
 #include "server/loads/load_state.h"
+#include "server/loads/origin_draft.h"
 #include "server/store/planner.h"
 
 namespace kestrel::sequencer {
@@ -26,7 +27,7 @@ class LedgerDraft {
   /// forgets the keys that it delists.
   [[nodiscard]] loads::LedgerChanges changes() const;
   [[nodiscard]] const loads::WrittenFields& streamed() const { return streamed_; }
-  [[nodiscard]] const loads::KeyWrites& streamed_keys() const { return streamed_keys_; }
+  [[nodiscard]] const loads::OriginChanges& origins() const { return origins_.changes(); }
 
  private:
   struct Standing {
@@ -49,7 +50,8 @@ class LedgerDraft {
   [[nodiscard]] FieldMask mask_beyond(const loads::FieldSet& known) const;
   /// Notes the keys, and its publisher's fields, that a batch outside a load is the first to write.
   void note_stream(const Batch& batch, std::span<const CommandResult> results);
-  void note_key(const CommandView& command);
+  /// `taken` is the load's batch without the values that the feed has kept.
+  void note_load(const Batch& sent, const Batch& taken, bool only_updates);
   /// The ledger keeps the day of a marked key's last write, which tells a later file whether it is still
   /// live.
   void date_write(std::string_view key);
@@ -66,7 +68,7 @@ class LedgerDraft {
   std::optional<loads::Sources> sources_;      ///< Once a batch has had a claim.
   std::map<std::uint64_t, Standing> changed_;  ///< By the key's hash.
   loads::WrittenFields streamed_;
-  loads::KeyWrites streamed_keys_;
+  loads::OriginDraft origins_;
   std::vector<Command> consequences_;  ///< Of the batch in hand.
 };
 

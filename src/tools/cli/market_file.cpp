@@ -100,6 +100,8 @@ store::ChannelStores Market::build_store() const {
 
 loads::LoadState Market::build_loads(bool is_rebuild) const {
   loads::LoadState loads;
+  // A file does not say who wrote its values.
+  loads.streams.predate_record = is_rebuild;
   if (!source) return loads;
   loads.declare_first_source(source->name, importer::source_to_toml(*source));
   const SeriesId lister =

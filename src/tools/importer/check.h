@@ -26,12 +26,14 @@ enum class Check : std::uint8_t {
   kTrailer,
   kRespelled,
   kOldMarks,
+  kStale,
+  kTerms,
   kStreams,
 };
 
 inline constexpr auto kCheckNames = std::to_array<std::string_view>(
     {"quotes", "width", "count", "no-value", "steady", "spoilt", "unit", "factor", "rounded", "shifted",
-     "swapped", "remark", "heading", "trailer", "respelled", "old-marks", "streams"});
+     "swapped", "remark", "heading", "trailer", "respelled", "old-marks", "stale", "terms", "streams"});
 static_assert(kCheckNames.size() == static_cast<std::size_t>(Check::kStreams) + 1);
 
 using Checks = std::set<Check>;

@@ -28,6 +28,7 @@ struct FeedView {
   loads::LoadState state;  ///< Only its day, sources and streamed keys, and if asked for, its ledger.
   std::vector<std::string> prefixes;  ///< Of the keys that this publisher may list and drop.
   std::vector<loads::Stream> streams;
+  loads::OtherWriters other_writers;
 
   [[nodiscard]] bool may_roll(std::string_view key) const;
   [[nodiscard]] Listers listers_of(std::string_view key) const;

@@ -70,6 +70,7 @@ FeedView LiveFeed::view(Ledger ledger) {
     view.streams = loads::read_streams(streams_in);
     view.state.streams.predate_record = streams_in.bounded(1) == 1;
     view.state.streams.keys = loads::WrittenKeys::read(streams_in);
+    view.other_writers = loads::read_other_writers(streams_in);
   } catch (const Refusal& refusal) {
     throw InputError(fmt::format(
         "nothing was changed: the servers run release {}, and did not give their sources ({}). If that is an "

@@ -11,9 +11,7 @@ namespace {
 struct LiveValues : testing::Test {
   explicit LiveValues(loads::LoadState state = {}) : feed(priced_schema(), std::move(state)) {
     declare_master();
-    feed.streams.emplace();
     feed.load(morning);
-    feed.streams.reset();
   }
 
   static Schema priced_schema() {
@@ -90,7 +88,8 @@ TEST_F(LiveValues, AStreamHoldsOnlyItsOwnKeys) {
   tick();
   tick("FX:B");
   feed.streams = {{{.name = "shares", .prefixes = {"EQ:"}}, only_bid()}};
-  feed.load(later);
+  EXPECT_EQ(objection_to([&] { feed.load(later); }), Objection::kMayBeLive);
+  feed.load(later, "", {.overruled = {Check::kStale}});
   EXPECT_EQ(bids(), "11 22");
 }
 
@@ -212,7 +211,7 @@ TEST(LiveStates, APricesTimeStaysWithItAndAHaltIsAskedAbout) {
     feed.commit({{"HSET", "A", "close", "11"}});
     const std::string time = feed.get("A", "expiry");
     feed.send(under_way.plan, under_way.file.content);
-    feed.load("Symbol,Close,At,Phase\nA,10,2025-02-20,open\n");
+    feed.load("Symbol,Close,At,Phase\nA,12,2025-02-20,open\n");
     EXPECT_EQ(feed.get("A", "expiry"), time) << follows;
     feed.commit({{"HSET", "A", "name", "halted"}});
     feed.streams = {
@@ -268,7 +267,7 @@ struct UpgradedLiveValues : LiveValues {
     Reader in(bytes);
     return loads::read_load_state(in);
   }
-  UpgradedLiveValues() : LiveValues(earlier_state()) {}
+  UpgradedLiveValues() { feed.lose_streams(earlier_state().streams); }
 };
 
 TEST_F(UpgradedLiveValues, NoPriceIsReplacedBeforeTheLogShowsWhatStreamsWrite) {
@@ -278,6 +277,19 @@ TEST_F(UpgradedLiveValues, NoPriceIsReplacedBeforeTheLogShowsWhatStreamsWrite) {
   feed.load(morning);
   EXPECT_EQ(objection_to([&] { feed.load(later); }), Objection::kMayBeLive);
   EXPECT_EQ(bids(), "11 20");
+}
+
+TEST_F(UpgradedLiveValues, TheDoubtEndsForEachValueThatALoadHasSetOrFoundRight) {
+  feed.load(header + "EQ:A,1,10\n", "", {.overruled = {Check::kStale}});
+  feed.restart();
+  feed.load(header + "EQ:A,1,12\nFX:B,1,20\n");
+  EXPECT_EQ(objection_to([&] { feed.load(later); }), Objection::kMayBeLive);
+  EXPECT_EQ(bids(), "12 20");
+}
+
+TEST_F(UpgradedLiveValues, ANamedStreamMayHaveWrittenAnyField) {
+  feed.streams = {{{.name = "quotes"}}};
+  EXPECT_EQ(objection_to([&] { feed.load(header + "EQ:A,2,10\n"); }), Objection::kMayBeLive);
 }
 
 TEST_F(UpgradedLiveValues, AStreamsDeclaredFieldsStay) {
@@ -301,6 +313,11 @@ TEST(WideSchema, AStreamHoldsNoFieldThatSharesItsBit) {
   feed.commit({{"HSET", "A", "close", "12"}});
   feed.load(closes_of("A", 11));
   EXPECT_EQ(feed.get("A", "close"), "12");
+  feed.commit({{"HSET", "A", "f65", "2"}});
+  feed.load(closes_of("A B", 11));
+  feed.commit({{"HSET", "B", "f65", "1"}});
+  feed.load(closes_of("A B", 13));
+  EXPECT_EQ(feed.get("A", "close") + feed.get("B", "close"), "1213");
 }
 
 }  // namespace

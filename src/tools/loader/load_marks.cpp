@@ -79,8 +79,10 @@ void LoadMarks::cover(const Schema& schema, const importer::FileRecords& file, c
   scope_ = {std::string(first), std::string(last)};
   // A key that comes, goes or is marked changes the answer for every field.
   const auto drops = [](const KeyToClaim& claim) { return claim.kind != SourceClaim::Kind::kShare; };
-  if (std::ranges::any_of(plan.claims, drops) || std::ranges::any_of(plan.writes, &RecordToWrite::lists))
-    return;
+  const auto goes_beyond = [](const RecordToWrite& write) {
+    return write.lists || write.ruling.cleared.any();
+  };
+  if (std::ranges::any_of(plan.claims, drops) || std::ranges::any_of(plan.writes, goes_beyond)) return;
   for (const FieldIndex field : file.fields) scope_.push_back(schema.fields[field].name);
 }
 

@@ -17,11 +17,13 @@ constexpr std::size_t kKeysShown = 5;
 /// The servers keep the whole of a deleted record for each old version on air.
 constexpr std::uint32_t kAirBytesForADelete = 128;
 constexpr std::uint32_t kAirBytesForAMark = 16;
+constexpr std::size_t kMostClaimsOfStep = 2;
 /// The rest are for the load's steps and turns.
 constexpr std::size_t kMostClaimsInBatch = resp::kMaxLoadCommands / 4;
 
 std::string_view verb_of(SourceClaim::Kind kind) {
   if (kind == SourceClaim::Kind::kList) return "LIST";
+  if (kind == SourceClaim::Kind::kKeep) return "TAKE";
   if (kind == SourceClaim::Kind::kShare) return "SHARE";
   if (kind == SourceClaim::Kind::kImport) return "IMPORT";
   if (kind == SourceClaim::Kind::kDoubt) return "DOUBT";
@@ -72,15 +74,23 @@ void BatchText::add_step(std::size_t step) {
     out.bulk(schema_.fields[field].name);
     out.bulk(format_published_value(schema_.fields[field], row[field]));
   };
-  out.array(4 + 2 * (file_.fields.size() - write.left.count()));
+  const loads::FieldSet unsent = write.ruling.left & ~write.ruling.shown;
+  const std::size_t cleared = write.ruling.cleared.count();
+  out.array(4 + 2 * (file_.fields.size() - unsent.count() + cleared));
   out.bulk("HSET");
   out.bulk(file_.records.key(write.index));
   add(kKeyField);
   for (const FieldIndex field : file_.fields) {
-    if (!write.left[field]) add(field);
+    if (!unsent[field]) add(field);
+  }
+  for (std::size_t field = 0; cleared > 0 && field < schema_.fields.size(); ++field) {
+    if (!write.ruling.cleared[field]) continue;
+    out.bulk(schema_.fields[field].name);
+    out.bulk("");
   }
   ++commands_;
   writes_ = true;
+  if (write.ruling.takes) claim(SourceClaim::Kind::kKeep, "", file_.records.key(write.index));
   if (write.lists) claim(plan_.listing, plan_.source, file_.records.key(write.index));
 }
 
@@ -118,7 +128,7 @@ void BatchText::add_keeps() {
 }
 
 bool BatchText::has_room(std::size_t bytes) const {
-  return text_.size() + claimed_bytes_ < bytes && claimed_keys_ < resp::kMaxLedgerKeys &&
+  return text_.size() + claimed_bytes_ < bytes && claimed_keys_ + kMostClaimsOfStep <= resp::kMaxLedgerKeys &&
          claims_.size() < kMostClaimsInBatch;
 }
 
@@ -133,6 +143,7 @@ std::pair<std::string, std::size_t> BatchText::finish() && {
     const std::string series = std::to_string(leaves);
     for (std::size_t start = 0; start < keys.size(); start += kKeysInCommand) {
       std::vector<std::string_view> words{"KESTREL.LOAD", verb_of(kind), source};
+      if (kind == SourceClaim::Kind::kKeep) words.pop_back();
       if (leaves != 0) words = {"KESTREL.LOAD", "ADOPT", source, series};
       std::ranges::copy(std::span(keys).subspan(start, std::min(kKeysInCommand, keys.size() - start)),
                         std::back_inserter(words));

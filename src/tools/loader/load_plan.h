@@ -26,7 +26,9 @@ enum class Objection : std::uint8_t {
   kRespelledKey,
   kRemark,
   kForeignMark,  ///< The field for marks has a value that the feed did not put there.
-  kMayBeLive,    ///< Nothing shows whether a stream writes a price that the file would change.
+  kMayBeLive,    ///< Nothing shows whether a value that the file would change is live.
+  kTornPrice,    ///< A price would stand beside a currency, a multiplier, a name or a split that is not its
+                 ///< own.
   kNotMarked,    ///< A key to purge is not one that the source has marked.
 };
 
@@ -74,11 +76,20 @@ struct LoadSummary {
   std::vector<FieldChanges> fields;  ///< One for each of the file's.
 };
 
+/// What a file's row does to a record that the feed has.
+struct Ruling {
+  loads::FieldSet left;     ///< The fields that keep the feed's values.
+  loads::FieldSet shown;    ///< Those of them that are sent even so, for the servers to note and leave.
+  loads::FieldSet cleared;  ///< Those that have no column, and lose their values.
+  bool takes = false;       ///< It replaces values that the servers would keep.
+  bool settles = false;     ///< It is sent even if it changes nothing, so that the file's values are known.
+};
+
 struct RecordToWrite {
   std::size_t index = 0;        ///< In the file's records.
   std::uint32_t air_bytes = 0;  ///< An estimate of the change's size on air.
   bool lists = false;           ///< The plan's source is to list the key.
-  loads::FieldSet left;         ///< The fields that keep the feed's values.
+  Ruling ruling;
 };
 
 /// A claim on a key that is not written.

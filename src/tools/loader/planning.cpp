@@ -11,11 +11,11 @@
 #include "tools/importer/exports.h"
 #include "tools/loader/common_factors.h"
 #include "tools/loader/last_row.h"
-#include "tools/loader/live_fields.h"
 #include "tools/loader/magnitudes.h"
 #include "tools/loader/new_keys.h"
 #include "tools/loader/old_series.h"
 #include "tools/loader/own_marks.h"
+#include "tools/loader/rulings.h"
 #include "tools/loader/steadiness.h"
 #include "tools/loader/twin_columns.h"
 
@@ -54,8 +54,8 @@ class WritePlanner {
   void run(std::span<const std::string_view> keys, bool is_roll) {
     for (const FieldIndex field : file_.content.fields)
       plan_.summary.fields.push_back({feed_.schema.fields[field].name});
-    plan_.keeps = live_fields_.keeps(file_.content.fields);
-    std::vector<FieldIndex> fields = file_.content.fields;
+    plan_.keeps = rulings_.keeps();
+    std::vector<FieldIndex> fields = rulings_.fields();
     if (file_.lists()) fields.push_back(mark_field(feed_));
     feed_.records.read(keys, fields, [&](std::size_t index, const std::optional<Row>& live) {
       if (live && file_.lists() && feed_.may_roll(keys[index]))
@@ -73,6 +73,7 @@ class WritePlanner {
     last_row_.check(overruled_);
     for (const std::size_t index : new_keys_)
       check_not_respelled(keys[index], keys, file_.number.value(), feed_, overruled_);
+    rulings_.check();
   }
 
  private:
@@ -99,12 +100,12 @@ class WritePlanner {
     if (lists && live && has_value(live->back())) check_proven_mark(key, feed_, overruled_);
     if (!lists && !is_export() && member && (member->is_rebuilt || member->is_spared))
       plan_.shared.push_back(index);
-    const loads::FieldSet left = live && !loads::is_dormant(listers, feed_.state.today)
-                                     ? fields_left(index, *live, lists && !unmarks)
-                                     : loads::FieldSet();
-    const std::uint32_t air_bytes = air_bytes_of(index, live, left);
+    const Ruling ruling = live ? rulings_.rule(index, *live, standing_of(listers, lists, unmarks)) : Ruling();
+    const std::uint32_t air_bytes = air_bytes_of(index, live, ruling);
     if (air_bytes == 0 && !lists) {
       ++summary.unchanged;
+      if (ruling.settles || ruling.shown.any())
+        plan_.writes.push_back({index, kLeastAirBytes, false, ruling});
       return;
     }
     if (!live || unmarks) {
@@ -113,7 +114,7 @@ class WritePlanner {
       (air_bytes > 0 ? summary.changed : summary.joined).add(key);
     }
     // A key that only joins the source is written too, since its other sources may delete it meanwhile.
-    plan_.writes.push_back({index, std::max(air_bytes + kAirBytesForAnId, kLeastAirBytes), lists, left});
+    plan_.writes.push_back({index, std::max(air_bytes + kAirBytesForAnId, kLeastAirBytes), lists, ruling});
   }
 
   /// An export has the entries of tapes too.
@@ -123,34 +124,26 @@ class WritePlanner {
                                  in_quotes(key), kTapePrefix));
   }
 
-  /// A key that joins the source takes the values that it lacks.
-  loads::FieldSet fields_left(std::size_t index, const Row& live, bool joins) {
-    const Row row = file_.content.records.row(index);
-    loads::FieldSet left;
-    for (std::size_t at = 0; at < file_.content.fields.size(); ++at) {
-      const FieldIndex field = file_.content.fields[at];
-      if (joins && !has_value(live[at])) continue;
-      const std::string* why =
-          live_fields_.why_left(file_.content.records.key(index), field, live[at] != row[field]);
-      left[field] = why != nullptr;
-      LoadSummary::FieldChanges& counts = plan_.summary.fields[at];
-      if (why != nullptr && live[at] != row[field] && counts.left++ == 0) counts.why_left = *why;
-    }
-    return left;
+  [[nodiscard]] Rulings::Standing standing_of(const Listers& listers, bool lists, bool unmarks) const {
+    using enum Rulings::Standing;
+    if (loads::is_dormant(listers, feed_.state.today)) return kDormant;
+    if (unmarks) return kMarked;
+    return lists ? kJoining : kListed;
   }
 
   /// Zero if the feed has the record as the file is to leave it.
-  std::uint32_t air_bytes_of(std::size_t index, const std::optional<Row>& live, const loads::FieldSet& left) {
+  std::uint32_t air_bytes_of(std::size_t index, const std::optional<Row>& live, const Ruling& ruling) {
     const Row row = file_.content.records.row(index);
     const Value none;
-    std::uint32_t air_bytes = live ? 0 : air_bytes_for(none, row[kKeyField]);
+    std::uint32_t air_bytes =
+        live ? static_cast<std::uint32_t>(ruling.cleared.count()) : air_bytes_for(none, row[kKeyField]);
     for (std::size_t at = 0; at < file_.content.fields.size(); ++at) {
       const FieldIndex field = file_.content.fields[at];
       const Value& before = live ? (*live)[at] : none;
       magnitudes_.add(index, field, before, row[field]);
       factors_.add(index, field, before, row[field]);
       steadiness_.add(index, field, before, row[field]);
-      if (before == row[field] || left[field]) continue;
+      if (before == row[field] || ruling.left[field]) continue;
       air_bytes += air_bytes_for(before, row[field]);
       if (live) ++plan_.summary.fields[at].changed;
     }
@@ -162,7 +155,7 @@ class WritePlanner {
   const FeedView& feed_;
   LoadPlan& plan_;
   std::vector<std::size_t> new_keys_;  ///< By their places in the file.
-  LiveFields live_fields_{file_, feed_, overruled_};
+  Rulings rulings_{file_, feed_, overruled_, plan_.summary};
   Magnitudes magnitudes_{feed_.schema, file_.content};
   CommonFactors factors_{feed_.schema, file_.content};
   LastRow last_row_{feed_.schema, file_.content};

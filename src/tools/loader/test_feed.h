@@ -57,8 +57,9 @@ class TestFeed : public FeedRecords {
     std::vector<std::string> prefixes = account.key_prefixes;
     if (prefixes.empty()) prefixes.emplace_back();
     if (!account.fields.empty() || !account.may_list) prefixes.clear();
-    return {*this, state_->store().schema(), state_->loads(), prefixes,
-            with_streams(state_->loads()).streams.beside(account.id)};
+    const loads::Streams known = with_streams(state_->loads()).streams;
+    return {*this,    state_->store().schema(), state_->loads(),
+            prefixes, known.beside(account.id), known.others(account.id)};
   }
 
   /// Commits some spelled batches as one version. Throws InputError if one is refused.
@@ -145,6 +146,13 @@ class TestFeed : public FeedRecords {
     state_.emplace(std::move(copy));
   }
 
+  /// Goes on with another record of who has streamed, as after an upgrade or a rebuild.
+  void lose_streams(loads::Streams others) {
+    checkpoint::Checkpoint copy = state_->copy();
+    copy.loads.streams = std::move(others);
+    state_.emplace(std::move(copy));
+  }
+
   /// As the log of an earlier release would.
   void give_to_series(const Listers& series, const std::vector<std::string>& keys,
                       const loads::SeriesPrefixes& prefixes = {}) {
@@ -176,6 +184,7 @@ class TestFeed : public FeedRecords {
   loads::LoadState with_streams(loads::LoadState loads) const {
     if (!streams) return loads;
     loads.streams.terms.clear();
+    loads.streams.written.clear();
     for (PublisherId id = PublisherId{1} << 32U; const loads::Stream& stream : *streams) {
       loads.streams.terms[++id] = stream.terms;
       loads.streams.written[id] = stream.written;

@@ -1,0 +1,60 @@
+# Where a value came from, and a price as one fact
+
+## The problem
+
+[The first design](live-values.md) kept one bit for each streamed value, never cleared it, and decided each field alone. Model testers then showed both faults on real servers:
+
+- A load undid acknowledged prices once their writer was forgotten, had been anonymous, or had sent them as corrections, and after a rebuild from a file.
+- One write froze a value against every later file. A streamed split's close gave a day's change of +25,800 for -2,000.
+- A roll took a split's date, a currency, a multiplier or an ISIN, and kept the price from before. One total was 72,501 for 725.
+
+Each came from a fact that the feed lacked: whether the file or the feed has the later word.
+
+## Which is later
+
+Only the chosen options were built. The others were rejected by reasoning.
+
+| Option | Why not |
+|---|---|
+| Date each write, and let a file replace yesterday's | Midnight UTC is in the middle of some sessions, and an old file can be loaded on any day. A clock would decide a meaning. |
+| Refuse whenever a written value differs | The noon listing and every night's roll would be refused in the README's feed. |
+| Store each file's values for all keys | It costs memory for 20 million keys, most of which nobody else writes. |
+| **At a value's first write, note a hash of what it replaces** | Chosen. That is what the files last said. A file that repeats it has no news, whoever wrote since. |
+
+So there are three cases. If the file has no news, the feed's value stays. If it has news and a stream holds the value, that stays as before.
+Otherwise the load is refused and names the keys, but for a correction, which a file with news replaces.
+A load that sets a value clears its note, so an answer is needed once and not every night.
+
+A named publisher with a deadline has declared itself a stream. An anonymous write may be a tick or a mend by hand, and the first file after it cannot tell.
+So that file's value is sent and noted, and a second new value with no write between is refused. Taking it was rejected, since two old files would then undo a tick.
+A previous close or a term is written once and not at each tick, so a stream holds those only if its rights name them.
+
+## One fact
+
+| Option | Why not |
+|---|---|
+| Tie the split's date and the close to the price, as its time is | The date would never be published for a share that ticks, and currencies and identifiers need the same. |
+| Take the file's price whenever a term changes | A file that comes after the open would undo prices that already allow for the split. |
+| **Refuse a row that would leave a price beside terms that are not its own** | Chosen. `--overrule stale` takes those keys whole, and `--overrule terms` vouches for the prices. |
+
+Our first version left the name out of the terms, and a tester's case still showed, since a drafted feed declares no identifier. A new name now counts if the file has a new price too.
+
+The servers apply the loader's rule again at the commit, so they would have kept the very prices that the operator had overruled. `TAKE` names those keys.
+A tick that comes between the comparison and the commit stays, as if it had come just after the load.
+
+## A feed that is older than its record
+
+The changelog of 0.7.0 said that refusals end once each stream has written again. That cannot be safe: a key that has not ticked since still holds a price from before.
+Keeping all such prices would freeze the keys that only files set. So the doubt ends value by value, when a stream writes it or a load sets it.
+
+## What it costs
+
+A tick of a known value costs the same one lookup. A value's first write, and its first after each load that set it, reads the old record and logs about 7 bytes more for each field of the rules.
+Loads note at most 65,536 keys, so that they cannot fill the record alone.
+
+## What remains
+
+- In a feed without publishers, a price that was written by hand outlasts the first new file. A field outside the rules stays until `--overrule streams`.
+- A column that declares more keys live than its streams write keeps their old prices.
+- After an upgrade from 0.6.0 or a rebuild from a file, a field outside the rules is protected only for a named stream, and once that has written again only if it has written that field.
+- A correction of a field outside the rules, or beyond the bound, is replaced by the next file.

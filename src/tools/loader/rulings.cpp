@@ -1,0 +1,259 @@
+#include "tools/loader/rulings.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "base/record/text.h"
+
+namespace kestrel::loader {
+namespace {
+
+using loads::FieldSet;
+
+Row defaults_of(const Schema& schema) {
+  Row defaults(schema.fields.size());
+  if (schema.valuation.empty()) return defaults;
+  const nlohmann::json rules = nlohmann::json::parse(schema.valuation);
+  for (const std::string rule : {"currency", "multiplier"}) {
+    const nlohmann::json given = rules.value("default_" + rule, nlohmann::json());
+    const auto field = rules.contains(rule) && rules[rule].is_string() && !given.is_null()
+                           ? schema.find(rules[rule].get<std::string>())
+                           : std::nullopt;
+    if (!field) continue;
+    const std::string text = given.is_string() ? given.get<std::string>() : given.dump();
+    try {
+      defaults[*field] = parse_value(schema.fields[*field], text);
+    } catch (const InputError&) {
+      defaults[*field] = text;  // The field cannot hold it, so it differs from any value.
+    }
+  }
+  return defaults;
+}
+
+}  // namespace
+
+Rulings::Rulings(const SourcedFile& file, const FeedView& feed, const Checks& overruled, LoadSummary& summary)
+    : file_(file),
+      overruled_(overruled),
+      summary_(summary),
+      live_fields_(file, feed),
+      knows_keys_(!feed.state.streams.keys.is_full()),
+      prices_(fields_of_rules(file.schema, {"price", "previous_close"})),
+      price_time_(fields_of_rules(file.schema, {"price_time"})),
+      terms_(terms_of_price(file.schema)),
+      split_(fields_of_rules(file.schema, {"action_date"})),
+      name_(fields_of_rules(file.schema, {"name"})),
+      fields_(file.content.fields),
+      defaults_(defaults_of(file.schema)) {
+  for (const FieldIndex field : fields_) columns_.set(field);
+  for (std::size_t field = 0; field < file.schema.fields.size(); ++field) {
+    if (file.number && !columns_[field] && (prices_[field] || price_time_[field]))
+      fields_.push_back(static_cast<FieldIndex>(field));
+  }
+}
+
+std::set<Keep> Rulings::keeps() const {
+  if (!file_.lists() || overruled_.contains(Check::kStreams)) return {};
+  return live_fields_.keeps(fields_);
+}
+
+std::string Rulings::first_of(const FieldSet& fields) const {
+  return in_quotes(
+      file_.schema.fields[*std::ranges::find_if(fields_, [&](FieldIndex it) { return fields[it]; })].name);
+}
+
+Ruling Rulings::rule(std::size_t index, const Row& live, Standing standing) {
+  const std::string_view key = file_.content.records.key(index);
+  Case it{key, file_.content.records.row(index), live, live_fields_.origins_of(key)};
+  const std::size_t columns = file_.content.fields.size();
+  for (std::size_t at = 0; at < columns; ++at) it.differing[fields_[at]] = live[at] != it.row[fields_[at]];
+  why_.assign(columns, nullptr);
+  if (!file_.number) guard_correction(it);
+  if (file_.lists() && standing != Standing::kDormant) leave_live_values(it, standing == Standing::kJoining);
+  if (file_.number) keep_whole(it, standing);
+  it.ruling.shown &= it.ruling.takes ? FieldSet() : it.ruling.left;
+  for (std::size_t at = 0; at < columns; ++at) {
+    LoadSummary::FieldChanges& counts = summary_.fields[at];
+    if (it.ruling.left[fields_[at]] && it.differing[fields_[at]] && counts.left++ == 0)
+      counts.why_left = *why_[at];
+  }
+  return it.ruling;
+}
+
+/// A time goes with the value that it dates, whoever wrote the time.
+Hold Rulings::hold_on(const Case& it, FieldIndex field) const {
+  const auto own_hold = [&](FieldIndex of) {
+    return live_fields_.hold_on(it.key, it.origins, of, columns_[of] ? &it.row[of] : nullptr);
+  };
+  Hold hold;
+  bool dates_a_change = false;
+  for (const FieldIndex dated : live_fields_.dated_by(field)) {
+    const Hold other = own_hold(dated);
+    if (other.kind > hold.kind) hold = {other.kind, other.why};
+    dates_a_change = dates_a_change || (it.differing[dated] && other.kind != Hold::Kind::kLive);
+  }
+  if (dates_a_change) return hold;
+  const Hold own = own_hold(field);
+  return own.kind > hold.kind ? own : hold;
+}
+
+void Rulings::leave_live_values(Case& it, bool joins) {
+  bool is_doubted = false;
+  for (std::size_t at = 0; at < file_.content.fields.size(); ++at) {
+    const FieldIndex field = fields_[at];
+    if (joins && !has_value(it.live[at])) continue;
+    const Hold hold = hold_on(it, field);
+    if (hold.kind == Hold::Kind::kNone) {
+      // The servers would keep a time that a stream has written.
+      it.ruling.takes = it.ruling.takes || (it.differing[field] && !live_fields_.dated_by(field).empty() &&
+                                            live_fields_.may_be_streamed(it.key, it.origins, field));
+    } else if (overruled_.contains(Check::kStreams) ||
+               (hold.kind == Hold::Kind::kDoubt && overruled_.contains(Check::kStale))) {
+      it.ruling.takes = it.ruling.takes || !overruled_.contains(Check::kStreams);
+      it.ruling.settles =
+          it.ruling.settles || (knows_keys_ && live_fields_.may_be_streamed(it.key, it.origins, field));
+    } else {
+      it.ruling.left.set(field);
+      it.ruling.shown[field] = hold.may_lapse && it.differing[field];
+      why_[at] = hold.why;
+      if (hold.kind != Hold::Kind::kDoubt || !it.differing[field]) continue;
+      is_doubted = true;
+      if (doubted_.first.empty())
+        doubted_.first =
+            fmt::format("{} of {}, which may be live: {}", in_quotes(file_.schema.fields[field].name),
+                        in_quotes(it.key), *hold.why);
+    }
+  }
+  if (is_doubted) doubted_.keys.add(it.key);
+}
+
+/// A source's file whose columns have changed has a correction's header too. So only one column of new values
+/// is surely meant to replace live ones.
+void Rulings::guard_correction(const Case& it) {
+  if (overruled_.contains(Check::kStreams)) return;
+  const bool has_several = file_.content.fields.size() > 1;
+  const auto undone = std::ranges::find_if(fields_, [&](FieldIndex field) {
+    if (!it.differing[field]) return false;
+    const loads::Origin origin = it.origins.of(field);
+    const bool goes_back = origin.follows(file_.schema.fields[field], it.row[field]);
+    if (origin.kind == loads::Origin::Kind::kCorrected) return has_several && goes_back;
+    return (has_several || goes_back) && live_fields_.may_be_streamed(it.key, it.origins, field);
+  });
+  if (undone == fields_.end()) return;
+  if (corrected_.first.empty()) corrected_.first = in_quotes(file_.schema.fields[*undone].name);
+  corrected_.keys.add(it.key);
+}
+
+FieldSet Rulings::other_terms(const Case& it, const FieldSet& terms) const {
+  FieldSet other = it.differing & terms;
+  for (std::size_t at = 0; other.any() && at < file_.content.fields.size(); ++at) {
+    const FieldIndex field = fields_[at];
+    if (!other[field]) continue;
+    const Value& before = has_value(it.live[at]) ? it.live[at] : defaults_[field];
+    const Value& after = has_value(it.row[field]) ? it.row[field] : defaults_[field];
+    // A term that is only filled in or left out contradicts nothing, but no split's date means no split. A
+    // publisher may clear the date of one that the files still tell of.
+    other[field] = split_[field]
+                       ? has_value(before) || !it.origins.of(field).follows(file_.schema.fields[field], after)
+                       : has_value(before) && has_value(after) && before != after;
+  }
+  return other;
+}
+
+FieldSet Rulings::kept_prices(const Case& it) const {
+  FieldSet kept = it.differing & it.ruling.left;
+  for (std::size_t at = 0; at < fields_.size(); ++at)
+    kept[fields_[at]] = (kept[fields_[at]] || !columns_[fields_[at]]) && has_value(it.live[at]);
+  return kept & prices_;
+}
+
+void Rulings::take_prices(Case& it) const {
+  it.ruling.left &= ~(prices_ | price_time_);
+  if (kept_prices(it).none() && (it.changing() & prices_).none()) return;
+  for (std::size_t at = file_.content.fields.size(); at < fields_.size(); ++at)
+    it.ruling.cleared[fields_[at]] = has_value(it.live[at]);
+}
+
+void Rulings::keep_whole(Case& it, Standing standing) {
+  // A feed may have no identifier but the name. A new name with the old price is only a new spelling.
+  const auto is_passed_over = [&](FieldIndex field) {
+    return prices_[field] && it.ruling.left[field] && it.differing[field] &&
+           !it.origins.of(field).follows(file_.schema.fields[field], it.row[field]);
+  };
+  const bool may_be_another = (it.changing() & name_).any() &&
+                              (standing >= Standing::kMarked || std::ranges::any_of(fields_, is_passed_over));
+  const FieldSet other = other_terms(it, may_be_another ? terms_ | name_ : terms_);
+  const FieldSet new_terms = other & ~it.ruling.left;
+  if (standing == Standing::kDormant) {
+    const bool has_price = std::ranges::any_of(
+        file_.content.fields, [&](FieldIndex field) { return prices_[field] && has_value(it.row[field]); });
+    if (has_price || (new_terms.any() && !overruled_.contains(Check::kTerms))) take_prices(it);
+    return;
+  }
+  if (other.none() || overruled_.contains(Check::kTerms)) return;
+  if (const FieldSet kept = kept_prices(it); new_terms.any() && kept.any()) {
+    if (overruled_.contains(Check::kStale)) {
+      take_prices(it);
+      it.ruling.takes = true;
+    } else {
+      if (with_old_price_.first.empty())
+        with_old_price_.first = fmt::format("changes {} of {}, but the feed would keep its {}",
+                                            first_of(new_terms), in_quotes(it.key), first_of(kept));
+      with_old_price_.keys.add(it.key);
+    }
+  }
+  if (const FieldSet old_terms = other & it.ruling.left; old_terms.any() && (it.changing() & prices_).any()) {
+    if (with_old_terms_.first.empty())
+      with_old_terms_.first =
+          fmt::format("changes {} of {}, but the feed would keep another {} than the file has",
+                      first_of(it.changing() & prices_), in_quotes(it.key), first_of(old_terms));
+    with_old_terms_.keys.add(it.key);
+  }
+}
+
+void Rulings::check() const {
+  const auto which = [](const Failures& failures) {
+    return failures.keys.count == 1
+               ? ""
+               : fmt::format(" It is so for {} keys: {}.", failures.keys.count, failures.keys.sample());
+  };
+  if (corrected_.keys.count > 0) {
+    throw LoadRefused(
+        Objection::kMayBeLive,
+        fmt::format(
+            "the file fits no source, and as a correction it would replace the live {} of {}. If a "
+            "source's columns have changed, declare them with `kestrel source draft` and `kestrel source "
+            "apply`. If it is a correction, give {}",
+            corrected_.first, corrected_.keys.sample(), option_against(Check::kStreams)));
+  }
+  if (doubted_.keys.count > 0) {
+    throw LoadRefused(
+        Objection::kMayBeLive,
+        fmt::format(
+            "the file would change {}.{} In the source, give that column `only_when_listing = true` to "
+            "keep such values, `false` to replace them, or `live_prefixes` to keep those of some keys. "
+            "To replace them this once, give {}",
+            doubted_.first, which(doubted_), option_against(Check::kStale)));
+  }
+  if (with_old_price_.keys.count > 0) {
+    throw LoadRefused(
+        Objection::kTornPrice,
+        fmt::format(
+            "the file {}, which may be from before that change.{} To give such keys the file's prices and "
+            "no others, give {}. If the feed's prices already allow for the change, give {}",
+            with_old_price_.first, which(with_old_price_), option_against(Check::kStale),
+            option_against(Check::kTerms)));
+  }
+  if (with_old_terms_.keys.count > 0) {
+    throw LoadRefused(
+        Objection::kTornPrice,
+        fmt::format(
+            "the file {}.{} Mend the one that is wrong. If the file's prices are right beside the feed's "
+            "values, give {}",
+            with_old_terms_.first, which(with_old_terms_), option_against(Check::kTerms)));
+  }
+}
+
+}  // namespace kestrel::loader
