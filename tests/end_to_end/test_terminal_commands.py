@@ -92,7 +92,8 @@ def test_a_valuation_as_csv_has_every_line(daemon, tmp_path):
 
 def test_a_valuation_says_why_it_could_not_convert(daemon, tmp_path):
     (tmp_path / "holdings.csv").write_text("K1000,1\n")
-    done = kestrel("value", tmp_path / "holdings.csv", *daemon.found_by, "--currency", "EUR")
+    done = kestrel("value", tmp_path / "holdings.csv", *daemon.found_by, "--currency", "EUR", check=False)
+    assert done.returncode == 4 and done.stdout.startswith("PARTIAL total")
     assert "totalled apart, since the feed's schema has no rate_key" in done.stdout
 
 
