@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/record/limits.h"
+#include "lab/simulate/plain_search.h"
 
 namespace kestrel::lab::simulate {
 namespace {
@@ -13,20 +14,27 @@ constexpr Duration kOldKeyGrace = 1500ms;
 /// The keys that a prefix must give, with one past its limit. It must own up to all others before its end.
 std::vector<std::string> keys_of_prefix(const core::Query& query, const core::CoreAnswer& answer,
                                         const Chronicle& chronicle, ChannelSet heard) {
+  const PlainSearch search(query, chronicle, answer.version);
+  // The first in its order may be anywhere.
+  const std::size_t limit = query.order_by.empty() ? query.limit : SIZE_MAX - 1;
   std::size_t given = 0;
   const auto is_given = [&](const std::string& key) {
     if (key <= query.after || key < query.start || (!query.end.empty() && key >= query.end) ||
-        chronicle.row(key, answer.version).empty())
+        !search.matches(key))
       return false;
     const bool is_heard = heard.has(chronicle.channel_of(key, answer.version));
     const bool is_left_out =
         std::ranges::any_of(answer.left_out, [&](const KeyRun& run) { return run.range.contains(key); });
-    require(is_left_out != is_heard || (answer.more && given == query.limit && !is_left_out),
+    require(is_left_out != is_heard || (answer.more && given == limit && !is_left_out),
             "P2: a scan wrongly says that it {} {}", is_left_out ? "leaves out" : "covers", key);
     given += is_heard ? 1 : 0;
     return is_heard;
   };
-  return chronicle.keys_with(query.prefix.value(), is_given, query.limit + 1, answer.version);
+  std::vector<std::string> keys =
+      chronicle.keys_with(query.prefix.value(), is_given, limit + 1, answer.version);
+  search.sort(keys);
+  keys.resize(std::min(keys.size(), query.limit + 1));
+  return keys;
 }
 
 void check_shape(const core::Query& query, const core::CoreAnswer& answer, const Chronicle& chronicle,
@@ -200,6 +208,10 @@ void Auditor::count(const core::Query& query, const core::CoreAnswer& answer) {
   }
   if (read.size() > 1) ++tally_[query.pin ? "pinned answers across channels" : "answers across channels"];
   if (!answer.left_out.empty()) ++tally_["scans that leave channels out"];
+  if (query.is_search()) {
+    ++tally_[fmt::format("{}searches with {}", query.pin ? "pinned " : "",
+                         answer.table.rows() > 0 ? "matches" : "no match")];
+  }
   if (!query.pin) return;
   constexpr std::array kRoutes{"held pages", "the ring", "history"};
   const std::string name = fmt::format("pinned {} from {}", query.prefix ? "scans" : "answers",

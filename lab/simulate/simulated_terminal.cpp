@@ -14,6 +14,7 @@ SimulatedTerminal::SimulatedTerminal(Dice dice, const Truth& truth, const core::
     : clocks(desk_clocks), dice_(dice), settings_(settings), auditor_(truth, settings) {
   settings_.observer = [this](const wire::Block& block) { auditor_.showed(block); };
   settings_.on_more_channels = [this](ChannelSet channels) { auditor_.joined(channels); };
+  settings_.searching = [this](std::function<void()> job) { searching_.push_back(std::move(job)); };
   restart(Disk::kEmpty, now);
 }
 
@@ -24,6 +25,8 @@ void SimulatedTerminal::receive(ByteView datagram, Time arrival) {
 }
 
 void SimulatedTerminal::advance(Time now) {
+  for (const std::function<void()>& job : std::exchange(searching_, {})) job();
+  core_->go_on_searching();
   core_->advance(local(now));
   core_->check_invariants();
   auditor_.advance(now);

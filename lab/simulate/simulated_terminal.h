@@ -69,6 +69,7 @@ class SimulatedTerminal {
   std::map<core::ReadId, core::Query> reads_;
   std::vector<core::Remembered> written_{core::Remembered{}};  ///< All that the disk has held.
   std::optional<std::pair<Time, core::Remembered>> writing_;
+  std::vector<std::function<void()>> searching_;  ///< Jobs that the next advance() runs.
   std::vector<Bytes> saved_cache_;
   ByChannel<Hearing> saved_hearing_;  ///< When that was saved.
 };

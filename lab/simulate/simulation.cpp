@@ -98,6 +98,7 @@ class Run {
                                               traffic_, cache, dish, result_.tally));
       tell("", fmt::format("a terminal with a cache of {} bytes, {}", cache, dish.describe()));
     }
+    add_searcher(Dice(seed, 89));
     tell("",
          fmt::format("{} records of {} bytes, {} groups, {} bit/s, packets of {}, up to {} updates a version",
                      records_, traffic_.record_bytes(), traffic_.first_schema().groups.size(),
@@ -115,6 +116,7 @@ class Run {
     exchange_.cluster().heal();
     exchange_.publishing().insist();
     for (auto& site : sites_) site->heal(air_.design_loss, now_);
+    if (searcher_) searcher_->heal(air_.design_loss, now_);
     demand_acknowledgements();
     demand_answers();
     exchange_.check_stores();
@@ -124,6 +126,7 @@ class Run {
     exchange_.cycles().check_announcements();
     for (const auto& [name, count] : exchange_.publishing().tally()) result_.tally[name] += count;
     for (auto& site : sites_) site->finish(now_);
+    if (searcher_) demand_searches();
     result_.tally["models retrained"] += exchange_.tap().retrainings();
     result_.tally["rows of large reports"] += exchange_.tap().report_rows();
     if (exchange_.tap().heard_row_disk()) ++result_.tally["runs in which a group airs as rows"];
@@ -138,6 +141,37 @@ class Run {
   }
 
  private:
+  /// Half of the runs have a third terminal, which only searches. It has no part in the others' story.
+  void add_searcher(Dice dice) {
+    if (dice.chance(0.5)) return;
+    const std::size_t cache = dice.pick({kAmpleCacheBytes, air_.terminal_cache_bytes});
+    const Dish dish = ChannelPlan(channels_).draw_dish();
+    const Dice flow_dice = dice.fork();
+    searcher_.emplace(dice.fork(), flow_dice, false, exchange_.truth(), traffic_, cache, dish, result_.tally);
+    searcher_->trader().search_in(exchange_.truth());
+    searches_must_end_ = cache == kAmpleCacheBytes;
+    tell("", fmt::format("a searching terminal with a cache of {} bytes, {}", cache, dish.describe()));
+  }
+
+  /// Beyond the cache a search may never end, and one of a group that airs as rows takes many turns.
+  void demand_searches() {
+    const Time deadline = now_ + 60s + 6 * std::min<Duration>(searcher_->status(now_).cycle, 200s);
+    while (searches_must_end_ && !has_row_disk()) {
+      const std::optional<Unfinished> left = searcher_->trader().unfinished(now_);
+      if (!left || left->pinned) break;
+      require(now_ < deadline, "the searching terminal is {}", left->description);
+      for (const Time until = now_ + 1s; now_ < until;) step();
+    }
+    searcher_->finish(now_);
+  }
+
+  [[nodiscard]] bool has_row_disk() const {
+    for (const ChannelIndex channel : exchange_.chronicle().schema().channels.all()) {
+      if (exchange_.tap(channel).heard_row_disk()) return true;
+    }
+    return false;
+  }
+
   Batch publish(const Chronicle& chronicle) {
     Batch batch;
     if (now_ < quiet_until_) return batch;
@@ -171,6 +205,8 @@ class Run {
       acting_ = index == 0 ? "terminal 0" : "terminal 1";
       sites_[index]->step(air, now_);
     }
+    acting_ = "the searching terminal";
+    if (searcher_) searcher_->step(air, now_);
     if (trace_ && now_ / 1s != (now_ - length) / 1s) trace_state();
     return length;
   }
@@ -181,6 +217,12 @@ class Run {
                           [&](const std::string& kind, const std::string& detail) {
                             tell(kind, fmt::format("terminal {}: {}", index, detail));
                           });
+    }
+    if (searcher_) {
+      searcher_->stir(exchange_.chronicle().schema(), now_, length,
+                      [&](const std::string& kind, const std::string& detail) {
+                        tell(kind, "the searching terminal: " + detail);
+                      });
     }
     if (dice_.happens(length, between_hostile_batches_)) {
       Batch batch = traffic_.hostile_batch(exchange_.chronicle().schema());
@@ -342,6 +384,8 @@ class Run {
   Exchange exchange_;
   ServerFaults faults_;
   std::vector<std::unique_ptr<Site>> sites_;
+  std::optional<Site> searcher_;
+  bool searches_must_end_ = false;
   std::vector<Bytes> strays_;
   Time now_{};
   Time burst_until_{};

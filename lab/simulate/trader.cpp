@@ -13,7 +13,8 @@ constexpr std::array<const char*, 3> kAnswerNames{"declared answers", "prefix an
 
 void Trader::browse(const Schema& schema, Time now, Duration step) {
   if (!errands_.empty() && dice_.happens(step, patience_)) errands_.back().steps = 0;
-  if (dice_.happens(step, 1s)) change_view(schema, now);
+  if (searched_ != nullptr) search_across_sections(now);
+  if (searched_ == nullptr && dice_.happens(step, 1s)) change_view(schema, now);
   for (auto left = step / 1ms; left > 0 && !traffic_.expired().empty(); --left) glance(now);
   if (!dice_.happens(step, between_errands_)) return;
   if (errands_.size() < kMostErrands) {
@@ -56,7 +57,8 @@ void Trader::change_view(const Schema& schema, Time now) {
 
 Trader::Errand Trader::plan(Kind kind, const Schema& schema, Time now) {
   Errand errand{.kind = kind, .query = draw_query(kind, schema), .steps = dice_.count(1, 60)};
-  if (kind != Kind::kDeclared && desk_.settings().cache_bytes >= kAmpleCacheBytes && dice_.chance(0.4)) {
+  if (searched_ == nullptr && kind != Kind::kDeclared && desk_.settings().cache_bytes >= kAmpleCacheBytes &&
+      dice_.chance(0.4)) {
     // The whole feed, so that no wrong page can lie unseen.
     errand = {.kind = kind, .query = {.prefix = "", .limit = 30'000}};
   }
@@ -78,7 +80,9 @@ core::Query Trader::draw_query(Kind kind, const Schema& schema) {
       std::clamp<std::size_t>(desk_.settings().cache_bytes / 40 / (traffic_.record_bytes() + 600), 1, 300);
   core::Query query{.limit = dice_.count(1, most), .watch = kind != Kind::kPinned && dice_.chance(0.3)};
   const std::size_t first = traffic_.any_number(dice_);
-  if (kind == Kind::kPrefix || (kind == Kind::kPinned && dice_.chance(0.4))) {
+  if (searched_ != nullptr) {
+    make_search(query);
+  } else if (kind == Kind::kPrefix || (kind == Kind::kPinned && dice_.chance(0.4))) {
     query.prefix = traffic_.key(first).substr(0, dice_.below(9));
     if (dice_.chance(0.3)) query.after = traffic_.key(first);
     if (dice_.chance(0.2)) query.start = traffic_.key(traffic_.any_number(dice_));
@@ -99,6 +103,72 @@ core::Query Trader::draw_query(Kind kind, const Schema& schema) {
     query.fields->push_back(schema.fields[dice_.below(schema.fields.size())].name);
   }
   return query;
+}
+
+void Trader::make_search(core::Query& query) {
+  const Chronicle& chronicle = searched_->rbegin()->second;
+  const std::vector<Field>& fields = traffic_.first_schema().fields;
+  const auto any_row = [&] {
+    // A record that has just changed or gone is the likeliest to be missed.
+    const Version version = chronicle.head() - std::min<Version>(chronicle.head(), dice_.count(1, 200) - 1);
+    Row row;
+    for (int tries = 0; tries < 10 && row.empty(); ++tries)
+      row = chronicle.row(traffic_.key(traffic_.any_number(dice_)), version);
+    row.resize(fields.size());
+    return row;
+  };
+  const Row sought = any_row();
+  const std::string key = format_value(fields[kKeyField], sought[kKeyField]);
+  query.prefix = key.substr(0, dice_.chance(0.3) ? 0 : dice_.below(9));
+  if (dice_.chance(0.2)) query.start = traffic_.key(traffic_.any_number(dice_));
+  for (std::size_t left = dice_.below(4); left > 0; --left) {
+    const std::size_t field = dice_.below(fields.size());
+    if (!has_value(sought[field]) || fields[field].type == FieldType::kTimestamp) continue;
+    Match& match = query.where.emplace_back(Match{{fields[field].name}});
+    match.word_start = fields[field].type == FieldType::kText && dice_.chance(0.3);
+    for (const Row& row : {sought, dice_.chance(0.3) ? any_row() : sought}) {
+      const std::string spelled = format_value(fields[field], row[field]);
+      if (!spelled.empty())
+        match.values.push_back(match.word_start ? spelled.substr(0, dice_.count(1, 8)) : spelled);
+    }
+    const Field& other = fields[dice_.below(fields.size())];
+    if (other.type == fields[field].type && dice_.chance(0.5)) match.fields.push_back(other.name);
+  }
+  if (!query.where.empty() && dice_.chance(0.8)) return;
+  const char* direction = dice_.pick({"", "-"});
+  query.order_by = {direction + fields[dice_.below(fields.size())].name};
+  // All its matches are held, so only a few may be.
+  const std::string digits = key.substr(0, key.find_first_not_of("K0123456789"));
+  query.prefix = digits.substr(0, std::max<std::size_t>(digits.size(), 4) - 2);
+}
+
+void Trader::search_across_sections(Time now) {
+  const core::CoreStatus status = desk_.status(now);
+  if (status.condition != core::Condition::kLive) return;
+  if (status.all_groups_live) {
+    if (standing_ && !dice_.chance(0.01)) return;
+    if (standing_) desk_.core().unpin(standing_->first);
+    standing_.emplace(desk_.pin({}, now), status.version);
+    return;
+  }
+  const Schema& schema = traffic_.first_schema();
+  if (!standing_ || schema.groups.size() <= kFirstGroup + 1) return;
+  const Chronicle& chronicle = searched_->rbegin()->second;
+  const Field& field = schema.fields[schema.groups.back().front()];
+  const auto value_of = [&](const std::string& key) {
+    const Row& row = chronicle.row(key, standing_->second);
+    return row.empty() ? "" : format_value(field, row[schema.groups.back().front()]);
+  };
+  const auto has_gone = [&](const std::string& key) {
+    return chronicle.row(key, status.version).empty() && !value_of(key).empty();
+  };
+  if (field.type == FieldType::kTimestamp || !dice_.chance(0.2)) return;
+  for (const std::string& key : chronicle.keys_with("", has_gone, 1, standing_->second)) {
+    core::Query query{.prefix = "", .limit = 3, .start = key, .where = {{{field.name}, {value_of(key)}}}};
+    query.pin = std::exchange(standing_, std::nullopt)->first;
+    errands_.push_front({.kind = Kind::kPinned, .query = std::move(query)});
+    ++tally_["searches for a record that went while the later groups were behind"];
+  }
 }
 
 void Trader::follow_up(Time now) {
@@ -137,6 +207,12 @@ bool Trader::pursue(Errand& errand, Time now) {
 
 bool Trader::accept_failure(const Errand& errand, const core::Pending& pending, Time now) {
   if (pending.condition == core::Condition::kRefused) {
+    // How much a search must hold depends on its matches.
+    if (errand.query.is_search() && desk_.settings().cache_bytes < kAmpleCacheBytes &&
+        pending.reason.find("cache can hold") != std::string::npos) {
+      ++tally_["searches refused for room"];
+      return true;
+    }
     const auto is_added = [&](const std::string& name) { return !traffic_.first_schema().find(name); };
     require(errand.query.fields && std::ranges::any_of(*errand.query.fields, is_added),
             "a fair read was refused: {}", pending.reason);

@@ -1,4 +1,4 @@
-// Asks one desk for random reads: by key and by prefix, pinned or not.
+// Asks one desk for random reads: by key and by prefix or else searches, pinned or not.
 #pragma once
 
 #include <list>
@@ -26,12 +26,21 @@ class Trader {
         between_errands_(dice_.pick<Duration>({1500ms, 1500ms, 150ms})),
         patience_(between_errands_ < 1s ? 300ms : 60s) {}
 
+  /// From now on it searches, mostly for values that some record has.
+  void search_in(const Truth& truth) {
+    searched_ = &truth;
+    between_errands_ = 300ms;
+    patience_ = 2s;
+  }
   /// Perhaps starts an errand. `schema` is the feed's present one.
   void browse(const Schema& schema, Time now, Duration step);
   /// Asks after the open reads, and opens their next steps.
   void follow_up(Time now);
   /// The desk has restarted.
-  void forget() { errands_.clear(); }
+  void forget() {
+    errands_.clear();
+    standing_.reset();
+  }
 
   /// From now on every open read must be answered, and a new one of each kind.
   void insist(Time now);
@@ -65,6 +74,10 @@ class Trader {
   Errand plan(Kind kind, const Schema& schema, Time now);
   core::PinStart draw_start(Time now);
   core::Query draw_query(Kind kind, const Schema& schema);
+  void make_search(core::Query& query);
+  /// Keeps a recent snapshot. While only the later groups are behind, it searches that for a record which has
+  /// since gone.
+  void search_across_sections(Time now);
   /// Gives whether the errand goes on.
   bool pursue(Errand& errand, Time now);
   bool accept_failure(const Errand& errand, const core::Pending& pending, Time now);
@@ -73,6 +86,8 @@ class Trader {
   SimulatedTerminal& desk_;
   const Traffic& traffic_;
   Tally& tally_;
+  const Truth* searched_ = nullptr;
+  std::optional<std::pair<core::PinId, Version>> standing_;
   Duration between_errands_;
   Duration patience_;  ///< The mean time after which it drops its latest errand.
   std::vector<std::string> last_keys_;
