@@ -11,16 +11,16 @@ using store_testing::numbered_key;
 
 class SieveAndCuts : public CutReports {
  public:
-  /// Of the first page.
+  /// Of the second page.
   std::map<std::string, RecordId> keys_that_may_meet(const std::vector<Match>& where) {
     const Bytes model =
         page_codec::write_page_model(page_codec::plain_model(store.schema().fields_of(kKeyGroup)));
     const Bytes coded =
         page_codec::PageCodec::parse(store.schema().fields_of(kKeyGroup), model)
-            .encode(store::ColumnPool().columns_of(*store.peek(0), store.schema().groups[kKeyGroup]));
+            .encode(store::ColumnPool().columns_of(*store.peek(1), store.schema().groups[kKeyGroup]));
     cache.take(wire::ModelFrame{kKeyGroup, model});
     cache.take(wire::PageFrame{
-        .version = store.version(), .model = wire::model_id(kKeyGroup, model), .coded = coded});
+        .version = store.version(), .page = 1, .model = wire::model_id(kKeyGroup, model), .coded = coded});
     const std::shared_ptr<Sieve> sieve =
         cache.sieves().open(where, std::make_shared<RowFilter>(where, store.schema()), {});
     for (int turn = 0; turn < 10; ++turn) sieve->work(kKeys);
@@ -30,12 +30,12 @@ class SieveAndCuts : public CutReports {
 };
 
 TEST_F(SieveAndCuts, AnEditWhoseSuccessorWasCutRulesNothingOut) {
-  const std::string key = numbered_key(7);
-  // The last page needs this report, and no page needs the next.
-  commit({{Command::Kind::kSet, key, {{kBid, Value()}}}, store_testing::set_bid(numbered_key(kKeys - 1), 1)});
+  const std::string key = std::get<std::string>(store.row(record_id(1, 7))[kKeyField]);
+  // The first page needs this report, and no page needs the next.
+  commit({{Command::Kind::kSet, key, {{kBid, Value()}}}, store_testing::set_bid(numbered_key(0), 1)});
   commit({store_testing::set_bid(key, 123'456)});
   const Version dropped = store.version();
-  air(store, 0);
+  air(store, 1);
   commit({{Command::Kind::kSet, key, {{kAsk, 654'321}}}});
   pass_time();
   for (int second = 100; second < 200; ++second) cache.tidy(0, 0, Instant(std::chrono::seconds(second)));
