@@ -141,9 +141,9 @@ class Run {
   }
 
  private:
-  /// Half of the runs have a third terminal, which only searches. It has no part in the others' story.
+  /// One run in four has a third terminal, which only searches. It has no part in the others' story.
   void add_searcher(Dice dice) {
-    if (dice.chance(0.5)) return;
+    if (dice.chance(0.75)) return;
     const std::size_t cache = dice.pick({kAmpleCacheBytes, air_.terminal_cache_bytes});
     const Dish dish = ChannelPlan(channels_).draw_dish();
     const Dice flow_dice = dice.fork();
