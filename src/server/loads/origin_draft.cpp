@@ -5,8 +5,6 @@
 namespace kestrel::loads {
 namespace {
 
-using Kind = Origin::Kind;
-
 std::uint64_t bits_of(const CommandView& command) {
   if (command.written != kWholeRecord) return command.written;
   // The mask of a command that only clears fields does not name them.
@@ -68,13 +66,13 @@ void OriginDraft::note_write(const CommandView& command) {
   std::optional<Row> before;
   command.for_each_field([&](FieldIndex field, ValueView /*value*/) {
     Origin origin = origins.of(field);
-    if (origin.kind == Kind::kWritten) return;
+    if (origin.kind == Origin::Kind::kWritten) return;
     // A record that this version fills is forgotten, so the prints would be lost work.
-    if (origin.kind == Kind::kFile && size() <= WrittenKeys::kMost && is_printed(field)) {
+    if (origin.kind == Origin::Kind::kFile && size() <= WrittenKeys::kMost && is_printed(field)) {
       if (!before) before = row_of_(command.key);
       origin.filed = print_in(schema_, *before, field);
     }
-    origins.set(field, {Kind::kWritten, origin.filed});
+    origins.set(field, {Origin::Kind::kWritten, origin.filed});
   });
   store(command.key, origins);
 }
@@ -84,11 +82,11 @@ void OriginDraft::note_correction(const CommandView& command) {
   KeyOrigins origins = of(command.key);
   std::optional<Row> before;
   command.for_each_field([&](FieldIndex field, ValueView value) {
-    if (origins.of(field).kind != Kind::kFile || !is_printed(field)) return;
+    if (origins.of(field).kind != Origin::Kind::kFile || !is_printed(field)) return;
     if (!before) before = row_of_(command.key);
     const std::uint32_t filed = print_in(schema_, *before, field);
     if (filed != 0 && filed != print_of_view(schema_.fields[field], value))
-      origins.set(field, {Kind::kCorrected, filed});
+      origins.set(field, {Origin::Kind::kCorrected, filed});
   });
   store(command.key, origins);
 }
@@ -104,9 +102,9 @@ void OriginDraft::note_listing(const CommandView& sent, const CommandView& taken
   });
   sent.for_each_field([&](FieldIndex field, ValueView value) {
     const Origin origin = origins.of(field);
-    if (is_taken[field] || origin.kind != Kind::kWritten || !is_printed(field)) return;
+    if (is_taken[field] || origin.kind != Origin::Kind::kWritten || !is_printed(field)) return;
     if (const std::uint32_t filed = print_of_view(schema_.fields[field], value); filed != origin.filed)
-      origins.set(field, {Kind::kPassed, filed});
+      origins.set(field, {Origin::Kind::kPassed, filed});
   });
   store(sent.key, origins);
 }

@@ -5,8 +5,6 @@
 namespace kestrel::loads {
 namespace {
 
-using Kind = Origin::Kind;
-
 constexpr std::size_t kMasks = 2;  ///< The words that come before the notes.
 constexpr unsigned kKindShift = 8;
 constexpr unsigned kPrintShift = 11;
@@ -27,7 +25,7 @@ KeyOrigins::KeyOrigins(std::span<const std::uint64_t> words, std::size_t fields)
     : fields_(fields), written_(words.empty() ? 0 : words[0]), settled_(words.size() > 1 ? words[1] : 0) {
   for (const std::uint64_t note : words.subspan(std::min(kMasks, words.size()))) {
     notes_[static_cast<FieldIndex>(note % (1U << kKindShift))] = {
-        static_cast<Kind>(note % (1U << kPrintShift) >> kKindShift),
+        static_cast<Origin::Kind>(note % (1U << kPrintShift) >> kKindShift),
         static_cast<std::uint32_t>(note >> kPrintShift)};
   }
 }
@@ -39,19 +37,19 @@ bool KeyOrigins::has_note_on_bit(FieldIndex field) const {
 Origin KeyOrigins::of(FieldIndex field) const {
   if (const auto note = notes_.find(field); note != notes_.end()) return note->second;
   if ((written_ & bit_of(field)) == 0) return {};
-  if (!shares_bit(field)) return {Kind::kWritten};
-  return {has_note_on_bit(field) ? Kind::kFile : Kind::kShared};
+  if (!shares_bit(field)) return {Origin::Kind::kWritten};
+  return {has_note_on_bit(field) ? Origin::Kind::kFile : Origin::Kind::kShared};
 }
 
 void KeyOrigins::set(FieldIndex field, Origin origin) {
-  if (of(field).kind == Kind::kShared && !notes_.contains(field)) {
+  if (of(field).kind == Origin::Kind::kShared && !notes_.contains(field)) {
     for (std::size_t other = field % kBits; other < fields_; other += kBits)
-      notes_[static_cast<FieldIndex>(other)] = {Kind::kShared};
+      notes_[static_cast<FieldIndex>(other)] = {Origin::Kind::kShared};
   }
   notes_[field] = origin;
-  if (origin.kind == Kind::kFile || (origin == Origin{Kind::kWritten} && !shares_bit(field)))
+  if (origin.kind == Origin::Kind::kFile || (origin == Origin{Origin::Kind::kWritten} && !shares_bit(field)))
     notes_.erase(field);
-  const bool has_bit = shares_bit(field) ? has_note_on_bit(field) : origin.kind == Kind::kWritten;
+  const bool has_bit = shares_bit(field) ? has_note_on_bit(field) : origin.kind == Origin::Kind::kWritten;
   written_ = (written_ & ~bit_of(field)) | (has_bit ? bit_of(field) : 0);
 }
 
