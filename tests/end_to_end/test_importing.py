@@ -69,7 +69,7 @@ def saved(tmp_path, content):
 def test_every_real_file_loads(name, shared_data, make_feed):
     options, (count, key, values) = FILES[name]
     schema = json.loads(kestrel("draft", shared_data / name, *options, *SHARE_PRICES).stdout)
-    feed = make_feed(*options, schema=schema, records=shared_data / name)
+    feed = make_feed(*options, "--overrule", "multiplier", schema=schema, records=shared_data / name)
     for given in ([], options):
         assert f"{count} unchanged" in load(feed, shared_data / name, "--replace", "--dry-run", *given).stdout
     client = feed.redis()
@@ -80,7 +80,8 @@ def test_every_real_file_loads(name, shared_data, make_feed):
 def test_the_overnight_roll_between_two_real_days(shared_data, make_feed):
     first, second = sorted(shared_data.glob("nse-fo-bhavcopy-*.zip"))
     schema = json.loads(kestrel("draft", first, *SHARE_PRICES).stdout)
-    feed = make_feed("--no-value", "LastPric=0.00", schema=schema, records=first, rate=40_000_000)
+    options = "--no-value", "LastPric=0.00", "--overrule", "multiplier"
+    feed = make_feed(*options, schema=schema, records=first, rate=40_000_000)
     first_values = contents(feed.redis(), fields := ["FinInstrmId", "ClsPric", "TtlTrfVal"])
     load(feed, second, "--replace")
     assert feed.redis().hget("ABCAPITAL25MAR125PE", "LastPric") is None

@@ -98,7 +98,7 @@ def test_the_packages_value_500_contracts_of_a_real_exchange_file(
         rows = list(csv.DictReader(io.StringIO(archive.read(archive.namelist()[0]).decode())))
     prices = {row["FinInstrmNm"]: Decimal(row["ClsPric"]) for row in rows[::80][:500]}
     schema = json.loads(kestrel("draft", records, *SHARE_PRICES).stdout)
-    feed = make_feed(servers=3, schema=schema, records=records, rate=8_000_000)
+    feed = make_feed("--overrule", "multiplier", servers=3, schema=schema, records=records, rate=8_000_000)
     changed = next(iter(prices))
     prices[changed] = Decimal("1234.55")
     feed.redis().hset(changed, "ClsPric", "1234.55")

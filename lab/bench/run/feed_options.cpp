@@ -10,7 +10,9 @@
 namespace kestrel::lab::bench {
 
 CommandLine workload_options(const std::filesystem::path& workload, const workload::LinkProfile& link) {
-  CommandLine options = {"--records=" + (workload / "records.csv").string(), "--date-format=nanoseconds",
+  CommandLine options = {"--records=" + (workload / "records.csv").string(),
+                         "--date-format=nanoseconds",
+                         "--overrule=multiplier",  // Made-up names may look like anything.
                          fmt::format("--rate={}", link.rate_bits_per_second),
                          fmt::format("--max-packet-bytes={}", link.max_packet_bytes),
                          fmt::format("--cache-bytes={}", link.terminal_cache_bytes)};

@@ -22,7 +22,8 @@ for number in range(6):
     open(f"{number}.csv", "w").writelines(f"{key},1\n" for key in random.Random(number).sample(keys, 500))
 link = json.load(open("work/link.json"))
 print(link["rate_bits_per_s"], link["terminal_cache_bytes"])')
-"$kestrel" create feed --servers 1 --schema schema.json --records work/records.csv --rate "$rate" --cache-bytes "$cache" >&2
+"$kestrel" create feed --servers 1 --schema schema.json --records work/records.csv --rate "$rate" --cache-bytes "$cache" \
+  --overrule multiplier >&2
 "$kestrel" local feed >servers.log 2>&1 &
 until "$kestrel" status feed/s1/server.toml >/dev/null 2>&1; do sleep 1; done
 "$lab" play work --to 127.0.0.1:7400 >play.log 2>&1 &

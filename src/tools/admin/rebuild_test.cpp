@@ -97,7 +97,8 @@ TEST(Successor, ReadsTimesAsAPublishersAreRead) {
   const store::ChannelStores store = successor_of(feed_with_expiry("2027-02-25T15:30:00Z"), dated).store;
   EXPECT_EQ(store[kRestChannel].row(store[kRestChannel].find("FUT").value())[1],
             Value(std::int64_t{1'803'569'400'000'000'000}));
-  EXPECT_THROW(successor_of(feed_with_expiry("soon"), dated), InputError);
+  for (const char* other : {"soon", "20270225"})
+    EXPECT_THROW(successor_of(feed_with_expiry(other), dated), InputError) << other;
 }
 
 }  // namespace

@@ -93,6 +93,7 @@ struct Create {
     // Its channels could otherwise never be split and sold apart.
     if (word.encrypted || !word.seat_list.empty()) market.schema = admin::without_word_lists(market.schema);
     market.check_mark(!word.root_file.empty());
+    if (!market_flags.options.overruled.contains(importer::Check::kMultiplier)) market.check_multiplier();
     const ProgressBar bar("Building the pages");
     std::future<void> ledger =
         std::async(std::launch::async, [&] { loads = market.build_loads(!word.root_file.empty()); });

@@ -16,6 +16,7 @@
 #include "tools/drafting/draft_schema.h"
 #include "tools/importer/choose_groups.h"
 #include "tools/importer/exports.h"
+#include "tools/importer/flat_multiplier.h"
 #include "tools/importer/row_lots.h"
 #include "tools/importer/saved_options.h"
 #include "tools/importer/source_options.h"
@@ -91,6 +92,12 @@ void Market::check_mark(bool is_rebuild) const {
         "{}: {} has {} there{}", rule, in_quotes(records.key(index)), *number,
         day_of_mark(*number) ? ". If such dates are the marks of an exported feed, give --keep-marks" : ""));
   }
+}
+
+void Market::check_multiplier() const {
+  const std::string doubt =
+      importer::doubt_of_flat_multiplier(schema, records, [](std::size_t /*index*/) { return true; });
+  if (!doubt.empty()) throw InputError(doubt + ", give " + option_against(importer::Check::kMultiplier));
 }
 
 store::ChannelStores Market::build_store() const {

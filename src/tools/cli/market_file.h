@@ -22,6 +22,8 @@ struct Market {
 
   /// Throws InputError if a field of the user's own may have been taken for the mark of dropped keys.
   void check_mark(bool is_rebuild) const;
+  /// Throws InputError if records that look like bonds or contracts would get the feed's one multiplier.
+  void check_multiplier() const;
   [[nodiscard]] store::ChannelStores build_store() const;
   [[nodiscard]] loads::LoadState build_loads(bool is_rebuild) const;
 };

@@ -28,12 +28,14 @@ enum class Check : std::uint8_t {
   kOldMarks,
   kStale,
   kTerms,
+  kMultiplier,
   kStreams,
 };
 
 inline constexpr auto kCheckNames = std::to_array<std::string_view>(
-    {"quotes", "width", "count", "no-value", "steady", "spoilt", "unit", "factor", "rounded", "shifted",
-     "swapped", "remark", "heading", "trailer", "respelled", "old-marks", "stale", "terms", "streams"});
+    {"quotes",    "width",     "count",   "no-value", "steady",     "spoilt",  "unit",
+     "factor",    "rounded",   "shifted", "swapped",  "remark",     "heading", "trailer",
+     "respelled", "old-marks", "stale",   "terms",    "multiplier", "streams"});
 static_assert(kCheckNames.size() == static_cast<std::size_t>(Check::kStreams) + 1);
 
 using Checks = std::set<Check>;

@@ -29,7 +29,8 @@ enum class Objection : std::uint8_t {
   kMayBeLive,    ///< Nothing shows whether a value that the file would change is live.
   kTornPrice,    ///< A price would stand beside a currency, a multiplier, a name or a split that is not its
                  ///< own.
-  kNotMarked,    ///< A key to purge is not one that the source has marked.
+  kFlatMultiplier,
+  kNotMarked,  ///< A key to purge is not one that the source has marked.
 };
 
 class LoadRefused : public InputError {

@@ -9,6 +9,7 @@
 #include "base/record/tape.h"
 #include "base/record/text.h"
 #include "tools/importer/exports.h"
+#include "tools/importer/flat_multiplier.h"
 #include "tools/loader/common_factors.h"
 #include "tools/loader/last_row.h"
 #include "tools/loader/magnitudes.h"
@@ -74,9 +75,17 @@ class WritePlanner {
     for (const std::size_t index : new_keys_)
       check_not_respelled(keys[index], keys, file_.number.value(), feed_, overruled_);
     rulings_.check();
+    if (!new_keys_.empty()) check_multiplier();
   }
 
  private:
+  void check_multiplier() const {
+    const std::string doubt = importer::doubt_of_flat_multiplier(
+        feed_.schema, file_.content.records,
+        [this](std::size_t index) { return std::ranges::binary_search(new_keys_, index); });
+    if (!doubt.empty()) object_unless(overruled_, Check::kMultiplier, Objection::kFlatMultiplier, doubt);
+  }
+
   [[nodiscard]] bool is_export() const { return plan_.listing == ClaimKind::kImport; }
 
   void compare(std::size_t index, const std::optional<Row>& live) {
