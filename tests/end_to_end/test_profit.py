@@ -252,3 +252,26 @@ def test_a_renamed_shares_isin_means_the_listing_that_is_not_dropped(make_feed, 
         answered(lambda: [feed.redis().hset("OLD", "dropped_on", 20260131)])
         assert wait_until(lambda: portfolio.value().totals) == {"USD": 150}
         assert not portfolio.value().partial
+
+
+def test_the_page_compares_gains_in_one_currency_and_shows_halts_and_whole_rows(browser, make_feed, tmp_path):
+    texts = [{"name": name, "type": "text"} for name in ("unit", "state")]
+    rules = {"currency": "unit", "rate_key": "{from}{to}", "status": "state", "normal_status": "open"}
+    schema = SCHEMA | {"fields": SCHEMA["fields"] + texts, "valuation": SCHEMA["valuation"] | rules}
+    records = "symbol,last,close,unit,state\nUS,30,29,USD,halted\nJP,300,290,JPY,\nJPYUSD,0.01,0.01,USD,\n"
+    with Daemon(make_feed(schema=schema, records=records), tmp_path / "daemon") as daemon:
+        browser.get(daemon.url)
+        (page := Page(browser, tmp_path)).wait_until_restored()
+        page.choose("#holdings", "Symbol,Qty,Avg Cost\nJP,1,100\nUS,1,10\n")
+        page.wait_for("Total in USD")
+        page.find("#currencies [value=USD]").click()
+        page.wait_for("Gain 22.00 USD")
+        page.find("[name=gain]").click()
+        wait_until(lambda: page.find("[name=gain]").find_element("xpath", "..").get_attribute("aria-sort"))
+        assert page.symbols() == ["US", "JP"]
+        page.find("#search").send_keys("US")
+        wait_until(lambda: "halted" in page.find("#found-rows").text)
+        page.resize(800)
+        heights = "return ['table', 'headings'].map(id => document.getElementById(id).offsetHeight)"
+        whole, row = page.run(heights)
+        assert whole >= 4 * row

@@ -413,6 +413,10 @@ def test_the_page_shows_trades_a_correction_and_a_loss(browser, make_feed, tmp_p
             browser.get(daemon.url)
             browser.find_element(By.ID, "search").send_keys("tape:")
             wait_until(lambda: shown("#found-rows .link") == [TAPE])
+            browser.find_element(By.ID, "search").send_keys("?")
+            wait_until(lambda: "no tape of this name" in shown("#found-remarks")[0])
+            browser.find_element(By.ID, "search").send_keys("\ue003")  # Backspace
+            wait_until(lambda: shown("#found-rows .link") == [TAPE])
             browser.find_element(By.CSS_SELECTOR, "#found-rows .link").click()
             wait_until(lambda: shown("#found-rows td") == [first, "7.00"])
             (second,) = append({"last": 8, "corrects": first})
