@@ -25,8 +25,9 @@ So there are three cases. If the file has no news, the feed's value stays. If it
 Otherwise the load is refused and names the keys, but for a correction, which a file with news replaces.
 A load that sets a value clears its note, so an answer is needed once and not every night.
 
-A named publisher with a deadline has declared itself a stream. An anonymous write may be a tick or a mend by hand, and the first file after it cannot tell.
+A write may be a tick or a mend by hand, and the first file after it cannot tell.
 So that file's value is sent and noted, and a second new value with no write between is refused. Taking it was rejected, since two old files would then undo a tick.
+We first spared named publishers, as declared streams. But one that publishes a split writes a price once too, so only rights that name the field now spare it.
 A previous close or a term is written once and not at each tick, so a stream holds those only if its rights name them.
 
 ## One fact
@@ -54,7 +55,7 @@ Loads note at most 65,536 keys, so that they cannot fill the record alone.
 
 ## What remains
 
-- In a feed without publishers, a price that was written by hand outlasts the first new file. A field outside the rules stays until `--overrule streams`.
+- A price that was written once, by a publisher that is not occasional, outlasts the first new file. A field outside the rules stays until `--overrule streams`.
 - A column that declares more keys live than its streams write keeps their old prices.
 - After an upgrade from 0.6.0 or a rebuild from a file, a field outside the rules is protected only for a named stream, and once that has written again only if it has written that field.
 - A correction of a field outside the rules, or beyond the bound, is replaced by the next file.

@@ -38,6 +38,12 @@ LiveValues::LiveValues(const Batch& batch, const Schema& schema, const Streams& 
     }
     scopes_.push_back({std::move(stream.terms.prefixes)});
   }
+  // A stream may have been removed since the loader looked.
+  const FieldSet gone = present.others(batch.publisher_id).gone;
+  for (auto& [writers, places] : streams_) {
+    if (gone[writers.first]) places.push_back(scopes_.size());
+  }
+  scopes_.emplace_back();
 }
 
 LiveValues::Liveness LiveValues::liveness_of(std::string_view key, const KeyOrigins& origins,

@@ -35,6 +35,7 @@ LiveFields::LiveFields(const SourcedFile& file, const FeedView& feed)
       knows_keys_(!feed.state.streams.keys.is_full()),
       standing_(terms_of_price(schema_) | fields_of_rules(schema_, {"previous_close"})),
       valued_(standing_ | fields_of_rules(schema_, {"price", "status"})),
+      name_(fields_of_rules(schema_, {"name"})),
       holders_(schema_.fields.size()),
       keeps_(holders_.size()),
       dated_(holders_.size()) {
@@ -90,7 +91,7 @@ void LiveFields::add_stream(const loads::Stream& stream, FieldIndex field) {
   } else if (standing_[field] && !is_declared) {
     holders.push_back({keys, name + " has written it, and may not write it again"});
   } else {
-    holders.push_back({keys, name + " streams that field", Reach::kWritten, true, !is_named});
+    holders.push_back({keys, name + " streams that field", Reach::kWritten, true, !is_declared});
   }
   // Of a feed without publishers, nothing shows that anybody has ever streamed.
   if (feed_.state.streams.predate_record && (valued_[field] || is_declared || is_named)) {
@@ -170,7 +171,7 @@ Hold LiveFields::hold_on(std::string_view key, const loads::KeyOrigins& origins,
   if (!holder->is_sure) return {Hold::Kind::kDoubt, &holder->why};
   if (origin.kind == OriginKind::kShared) return {Hold::Kind::kDoubt, &kSharesBit};
   if (origin.kind == OriginKind::kPassed && holder->may_lapse) return {Hold::Kind::kDoubt, &kLapsed};
-  return {Hold::Kind::kLive, &holder->why, holder->may_lapse && valued_[field]};
+  return {Hold::Kind::kLive, &holder->why, holder->may_lapse && (valued_[field] || name_[field])};
 }
 
 bool LiveFields::may_be_streamed(std::string_view key, const loads::KeyOrigins& origins,

@@ -62,6 +62,7 @@ class LiveFields {
   loads::FieldSet
       standing_;            ///< The previous close and a price's terms, which no stream writes at each tick.
   loads::FieldSet valued_;  ///< Those, the prices and the status.
+  loads::FieldSet name_;
   loads::FieldSet declared_;                    ///< By their columns.
   std::vector<std::vector<Holder>> holders_;    ///< By field.
   std::vector<std::vector<Keep>> keeps_;        ///< Likewise.

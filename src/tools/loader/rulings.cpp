@@ -36,10 +36,10 @@ Row defaults_of(const Schema& schema) {
 
 Rulings::Rulings(const SourcedFile& file, const FeedView& feed, const Checks& overruled, LoadSummary& summary)
     : file_(file),
+      feed_(feed),
       overruled_(overruled),
       summary_(summary),
       live_fields_(file, feed),
-      knows_keys_(!feed.state.streams.keys.is_full()),
       prices_(fields_of_rules(file.schema, {"price", "previous_close"})),
       price_time_(fields_of_rules(file.schema, {"price_time"})),
       terms_(terms_of_price(file.schema)),
@@ -49,7 +49,7 @@ Rulings::Rulings(const SourcedFile& file, const FeedView& feed, const Checks& ov
       defaults_(defaults_of(file.schema)) {
   for (const FieldIndex field : fields_) columns_.set(field);
   for (std::size_t field = 0; field < file.schema.fields.size(); ++field) {
-    if (file.number && !columns_[field] && (prices_[field] || price_time_[field]))
+    if (may_be_of_source() && !columns_[field] && (prices_[field] || price_time_[field]))
       fields_.push_back(static_cast<FieldIndex>(field));
   }
 }
@@ -72,8 +72,10 @@ Ruling Rulings::rule(std::size_t index, const Row& live, Standing standing) {
   why_.assign(columns, nullptr);
   if (!file_.number) guard_correction(it);
   if (file_.lists() && standing != Standing::kDormant) leave_live_values(it, standing == Standing::kJoining);
-  if (file_.number) keep_whole(it, standing);
-  it.ruling.shown &= it.ruling.takes ? FieldSet() : it.ruling.left;
+  if (may_be_of_source()) keep_whole(it, standing);
+  // A value is shown only where the servers are sure to leave it, and not to refuse its key.
+  const bool may_show = !it.ruling.takes && standing == Standing::kListed && feed_.may_roll(key);
+  it.ruling.shown &= may_show ? it.ruling.left : FieldSet();
   for (std::size_t at = 0; at < columns; ++at) {
     LoadSummary::FieldChanges& counts = summary_.fields[at];
     if (it.ruling.left[fields_[at]] && it.differing[fields_[at]] && counts.left++ == 0)
@@ -112,8 +114,8 @@ void Rulings::leave_live_values(Case& it, bool joins) {
     } else if (overruled_.contains(Check::kStreams) ||
                (hold.kind == Hold::Kind::kDoubt && overruled_.contains(Check::kStale))) {
       it.ruling.takes = it.ruling.takes || !overruled_.contains(Check::kStreams);
-      it.ruling.settles =
-          it.ruling.settles || (knows_keys_ && live_fields_.may_be_streamed(it.key, it.origins, field));
+      it.ruling.settles = it.ruling.settles || (!feed_.state.streams.keys.is_full() &&
+                                                live_fields_.may_be_streamed(it.key, it.origins, field));
     } else {
       it.ruling.left.set(field);
       it.ruling.shown[field] = hold.may_lapse && it.differing[field];
@@ -129,11 +131,10 @@ void Rulings::leave_live_values(Case& it, bool joins) {
   if (is_doubted) doubted_.keys.add(it.key);
 }
 
-/// A source's file whose columns have changed has a correction's header too. So only one column of new values
-/// is surely meant to replace live ones.
+/// Only one column of new values is surely meant to replace live ones.
 void Rulings::guard_correction(const Case& it) {
   if (overruled_.contains(Check::kStreams)) return;
-  const bool has_several = file_.content.fields.size() > 1;
+  const bool has_several = may_be_of_source();
   const auto undone = std::ranges::find_if(fields_, [&](FieldIndex field) {
     if (!it.differing[field]) return false;
     const loads::Origin origin = it.origins.of(field);

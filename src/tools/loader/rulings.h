@@ -44,6 +44,8 @@ class Rulings {
     std::string first;
   };
 
+  /// A source's file whose columns have changed has a correction's header too.
+  [[nodiscard]] bool may_be_of_source() const { return file_.number || file_.content.fields.size() > 1; }
   [[nodiscard]] Hold hold_on(const Case& it, FieldIndex field) const;
   void leave_live_values(Case& it, bool joins);
   void guard_correction(const Case& it);
@@ -56,10 +58,10 @@ class Rulings {
   [[nodiscard]] std::string first_of(const loads::FieldSet& fields) const;
 
   const SourcedFile& file_;
+  const FeedView& feed_;
   const Checks& overruled_;
   LoadSummary& summary_;
   LiveFields live_fields_;
-  bool knows_keys_;
   loads::FieldSet prices_;  ///< With the previous close.
   loads::FieldSet price_time_;
   loads::FieldSet terms_;

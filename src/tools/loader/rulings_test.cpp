@@ -164,6 +164,17 @@ TEST_F(OneFact, OneWriteMakesNoStreamForEver) {
   EXPECT_EQ(prices(), "105 98");
 }
 
+TEST_F(OneFact, NorDoesANamedPublishersUnlessItsRightsNameTheField) {
+  const loads::FieldSet last = loads::FieldSet().set(schema().find("last").value());
+  feed.streams = {{{.name = "splits"}, last}};
+  write("last", "101");
+  load("102,98,,GBX,,GB01,Acme");
+  EXPECT_THAT(refusal_of("103,98,,GBX,,GB01,Acme"), HasSubstr("nobody has written it since"));
+  feed.streams = {{{.name = "quotes", .fields = {"last"}}, last}};
+  load("103,98,,GBX,,GB01,Acme");
+  EXPECT_EQ(prices(), "101 98");
+}
+
 TEST_F(OneFact, APriceThatWasWrittenByHandGivesWayToTheNextFile) {
   write("last", "101");
   const bool is_refused = !refusal_of("102,98,,GBX,,GB01,Acme").empty();
@@ -190,11 +201,25 @@ TEST_F(OneFact, AFileWhoseColumnsHaveChangedUndoesNoTick) {
   EXPECT_EQ(prices(), "102 99");
 }
 
+TEST_F(OneFact, NorPutsNewTermsBesideAnOldPrice) {
+  EXPECT_EQ(objection_to([&] { feed.load("symbol,name,currency\nA,Acme,GBP\n"); }), Objection::kTornPrice);
+  feed.load("symbol,currency\nA,GBP\n");
+  EXPECT_EQ(prices() + feed.get("A", "currency"), "100 98GBP");
+}
+
+TEST_F(OneFact, APriceOutlastsAWriterThatIsRemovedUnderTheLoad) {
+  write("last", "101");
+  const auto under_way = feed.prepare(file("102,98,,GBX,,GB01,Acme"), "", {});
+  feed.streams.emplace();
+  feed.send(under_way.plan, under_way.file.content);
+  EXPECT_EQ(prices(), "101 98");
+}
+
 TEST_F(OneFact, APriceOutlastsItsWriter) {
   write("last", "101");
   feed.streams.emplace();
   load(morning);
-  EXPECT_THAT(refusal_of("102,98,,GBX,,GB01,Acme"), HasSubstr("does not stream it now"));
+  EXPECT_THAT(refusal_of("102,98,,GBX,,GB01,Acme"), HasSubstr("has since been removed"));
   EXPECT_EQ(prices(), "101 98");
 }
 

@@ -184,7 +184,7 @@ class TestFeed : public FeedRecords {
   loads::LoadState with_streams(loads::LoadState loads) const {
     if (!streams) return loads;
     loads.streams.terms.clear();
-    loads.streams.written.clear();
+    if (!streams->empty()) loads.streams.written.clear();
     for (PublisherId id = PublisherId{1} << 32U; const loads::Stream& stream : *streams) {
       loads.streams.terms[++id] = stream.terms;
       loads.streams.written[id] = stream.written;
