@@ -1,9 +1,11 @@
 """`kestrel rebuild`, and the steps that `kestrel upgrade --check` prints."""
 
+import contextlib
 import json
 import shutil
 import signal
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import redis
@@ -163,6 +165,29 @@ def test_nothing_changes_between_the_steps_of_a_rebuild_until_it_is_abandoned(ma
     for change in changes:
         command(feed, *change)
     assert client(feed, feed.broadcaster(), "quotes").hget("K0001", "volume") == "100"
+
+
+def test_a_rebuild_has_every_write_that_a_publisher_which_never_stopped_was_told_of(make_feed, tmp_path):
+    old, acknowledged = make_feed(), []
+
+    def rebuild_beside_writes():
+        wait_until(lambda: acknowledged, "a write")
+        return rebuild(old, tmp_path, finer_bid)
+
+    writer = old.redis()
+    with ThreadPoolExecutor() as pool:
+        rebuilding = pool.submit(rebuild_beside_writes)
+        while not rebuilding.done():
+            with contextlib.suppress(redis.ResponseError):
+                writer.hset("K0001", "volume", 1000 + len(acknowledged))
+                acknowledged.append(1000 + len(acknowledged))
+    assert rebuilding.result().returncode == 0
+    old.kill()
+    new = Feed(tmp_path / "rebuilt")
+    try:
+        assert int(new.start().redis().hget("K0001", "volume")) >= acknowledged[-1]
+    finally:
+        new.kill()
 
 
 def test_an_abandoned_rebuild_leaves_the_servers_authority_as_it_was(make_feed, tmp_path):
