@@ -141,6 +141,21 @@ def test_rp_filter_is_named_and_its_cure_works(tuner, listener, make_feed, tmp_p
         assert "Company 7" in kestrel(*read).stdout
 
 
+def test_an_address_that_the_sender_has_too_is_named_and_its_cure_works(tuner, listener, make_feed, tmp_path):
+    feed = feed_with_a_copy_to(listener, make_feed)
+    line = 'address = "232.1.1.1:9302"\ninterface = "sat0"\nsources = ["198.51.100.7"]\n'
+    read = ["read", "K0007", "--config", terminal_file(feed, tmp_path, line)]
+    run("ip", "address", "add", "198.51.100.7/32", "dev", "lo")
+    try:
+        with downlink(listener, ("232.1.1.1", 9302)):
+            deaf = kestrel(*read, "--timeout", 4, check=False)
+            assert deaf.returncode == 3 and "sysctl -w net.ipv4.conf.sat0.accept_local=1" in deaf.stderr
+            Path("/proc/sys/net/ipv4/conf/sat0/accept_local").write_text("1")
+            assert "Company 7" in kestrel(*read).stdout
+    finally:
+        run("ip", "address", "delete", "198.51.100.7/32", "dev", "lo")
+
+
 def warnings_of(daemon):
     return str(daemon.call("/v1/status")[1]["warnings"])
 

@@ -1,11 +1,13 @@
 #include "base/os/udp_diagnosis.h"
 
 #include <fmt/format.h>
+#include <ifaddrs.h>
 #include <net/if.h>
 #include <sys/ioctl.h>
 
 #include <algorithm>
 #include <fstream>
+#include <memory>
 #include <vector>
 
 #include "base/os/carrier.h"
@@ -15,16 +17,18 @@ namespace {
 
 constexpr int kStrictFilter = 1;
 
-int reverse_path_filter(const std::string& interface) {
-  int mode = 0;
-  std::ifstream("/proc/sys/net/ipv4/conf/" + interface + "/rp_filter") >> mode;
-  return mode;
+/// The kernel takes the higher of an interface's setting and the one for all.
+int setting_on(const std::string& interface, std::string_view name) {
+  int highest = 0;
+  for (const std::string& scope : {std::string("all"), interface}) {
+    int value = 0;
+    std::ifstream(fmt::format("/proc/sys/net/ipv4/conf/{}/{}", scope, name)) >> value;
+    highest = std::max(highest, value);
+  }
+  return highest;
 }
 
-/// The kernel takes the higher of the two settings.
-int filter_on(const std::string& interface) {
-  return std::max(reverse_path_filter("all"), reverse_path_filter(interface));
-}
+int filter_on(const std::string& interface) { return setting_on(interface, "rp_filter"); }
 
 /// Nothing, if the kernel refuses.
 std::optional<ifreq> ask_interface(const std::string& interface, unsigned question) {
@@ -65,6 +69,35 @@ std::optional<std::string> describe_filter(std::string interface) {
       mode, condition, interface);
 }
 
+UdpAddress host_in(const sockaddr& address) {
+  return {.host = ntohl(reinterpret_cast<const sockaddr_in&>(address).sin_addr.s_addr)};
+}
+
+/// The kernel drops what seems to come from this machine itself. A sender may have one of its addresses if
+/// that is among the `sources`, or in the interface's own network.
+std::optional<std::string> describe_clash(std::string interface, const std::vector<UdpAddress>& sources) {
+  ifaddrs* first = nullptr;
+  if (setting_on(interface, "accept_local") != 0 || getifaddrs(&first) != 0) return std::nullopt;
+  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owner(first, freeifaddrs);
+  const std::optional<ifreq> own = ask_interface(interface, SIOCGIFADDR);
+  const std::optional<ifreq> mask = ask_interface(interface, SIOCGIFNETMASK);
+  for (const ifaddrs* other = first; other != nullptr; other = other->ifa_next) {
+    if (other->ifa_addr == nullptr || other->ifa_addr->sa_family != AF_INET || other->ifa_name == interface)
+      continue;
+    const UdpAddress address = host_in(*other->ifa_addr);
+    const bool is_near =
+        own && mask && ((address.host ^ host_in(own->ifr_addr).host) & host_in(mask->ifr_netmask).host) == 0;
+    if (!is_near && std::ranges::count(sources, address.host, &UdpAddress::host) == 0) continue;
+    std::ranges::replace(interface, '.', '/');
+    return fmt::format(
+        "This machine has {} on {}. If the sender has that address too, the kernel drops the air until you "
+        "run "
+        "'sysctl -w net.ipv4.conf.{}.accept_local=1'",
+        address.host_text(), other->ifa_name, interface);
+  }
+  return std::nullopt;
+}
+
 std::string describe_sources(const std::vector<UdpAddress>& sources) {
   std::vector<std::string> hosts;
   std::ranges::transform(sources, std::back_inserter(hosts), &UdpAddress::host_text);
@@ -102,6 +135,7 @@ std::optional<std::string> diagnose_silence(UdpAddress address, const std::strin
     // Nothing that this machine sends to itself is filtered.
     if (name == "lo" || (!interface.empty() && name != interface)) continue;
     if (const auto filter = describe_filter(name)) causes.push_back(*filter);
+    if (const auto clash = describe_clash(name, sources)) causes.push_back(*clash);
   }
   if (causes.empty()) return std::nullopt;
   return fmt::format("nothing has arrived on {}. {}", address.text(), fmt::join(causes, ". "));
