@@ -1,6 +1,7 @@
 #include "format/repair/air_receiver.h"
 
 #include <ranges>
+#include <utility>
 
 #include "base/record/limits.h"
 
@@ -39,8 +40,10 @@ std::optional<wire::AirPacket> AirReceiver::read(ByteView datagram) {
     return std::nullopt;
   }
   const auto& packet = std::get<wire::AirPacket>(parsed);
-  const bool is_foreign =
-      !is_seal(packet.id.flow) && packet.id.sender == foreign_sender_ && foreign_sender_ != own_sender_;
+  // Anybody can claim a sender's tag. A seal that is held may yet prove it to be this feed's.
+  const bool is_foreign = !is_seal(packet.id.flow) && packet.id.sender == foreign_sender_ &&
+                          foreign_sender_ != own_sender_ && foreign_sender_ != earlier_sender_ &&
+                          held_.empty();
   if (packet.channel == channel_ && !is_foreign) return packet;
   ++(packet.channel == channel_ ? counters_.other_feed : counters_.other_channel);
   return std::nullopt;
@@ -157,7 +160,7 @@ bool AirReceiver::take_seal(SealFlow& flow, const wire::AirPacket& packet, Insta
     ++(verdict == Verdict::kBeforeKey ? counters_.before_key : counters_.bad_signature);
     return false;
   }
-  own_sender_ = packet.id.sender;
+  if (own_sender_ != packet.id.sender) earlier_sender_ = std::exchange(own_sender_, packet.id.sender);
   if (foreign_sender_ == own_sender_) foreign_sender_.reset();
   Bytes joined;
   const std::optional<wire::Block> block = flow.add(packet, *seal, arrival, joined);

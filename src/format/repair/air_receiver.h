@@ -79,6 +79,7 @@ class AirReceiver {
   std::size_t last_held_bytes_ = 0;
   /// Only seals name their feed, so other packets are told by these tags.
   std::optional<std::uint8_t> own_sender_;
+  std::optional<std::uint8_t> earlier_sender_;  ///< Its seals may come late, after a takeover.
   std::optional<std::uint8_t> foreign_sender_;
   wire::ReceiverCounters counters_;
 };

@@ -180,6 +180,29 @@ TEST_F(Seals, OfOtherFeedsChannelsFormatsAndRootsAreToldApart) {
               ElementsAre(2, 1, 1, 1, 0, 5));
 }
 
+TEST_F(Seals, OfAnotherFeedWithTheSendersTagCostNoRow) {
+  std::size_t rows = 0;
+  const auto hear_row = [&](const wire::BlockLabel& label) {
+    const AirReceiver::OnRow count = [&](const wire::RowPacket&, Instant) { ++rows; };
+    receiver.receive(wire::write_packet({{Flow::kReportRows, label.sender(), 0}, noise(9)}), now, note, count,
+                     true);
+    receiver.flush(note, count);
+  };
+  SealWriter foreign(kFeed + 1, key_with(1), 1500);
+  wire::BlockLabel earlier = kLabel;
+  --earlier.epoch;
+  hear(writer.write(earlier, {}));
+  hear(foreign.write(kLabel, {}));
+  receiver.receive(writer.write(kLabel, {}).front(), now, note, nullptr, true);
+  hear_row(kLabel);
+  EXPECT_EQ(rows, 1) << "the true seal was held";
+
+  hear(foreign.write(kLabel, {}));
+  hear(writer.write(earlier, {}));
+  hear_row(kLabel);
+  EXPECT_EQ(rows, 2) << "the last sender's seal came late";
+}
+
 TEST_F(Seals, HaveASignatureOverTheHeaderAndEveryByte) {
   const Bytes good = writer.write(kNamedLabel, noise(10)).front();
   Air bad;
