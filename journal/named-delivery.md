@@ -42,7 +42,17 @@ a report that they lack. A packet that is sent again can be over 256 places late
 A share of loss can still make a relay fail, since pages must get through too, but it vouches for nothing. Gone are the weights of sums and seals, the sizes that pass a filter,
 the memory of fades, the reach and speed of repair in versions, and the 32 reports that a start would send again.
 
+A pause of the sender first counted as a loss at every destination, so each slow commit caused a replay. The queue now says when it has dropped a report.
+
 ## What it costs
+
+On a sound link a write waits less than before. A version counts as soon as nothing is owed, where it had to wait for a later answer. Each figure is the median and the 90th percentile in ms of 150
+batches of five records, from three servers on loopback at 4 Mbit/s. The two programs ran alternately on three cores of a busy machine.
+
+| Relays | 0.7.0 | Now |
+|---|---|---|
+| One | 25 and 36, 25 and 36, 20 and 30 | 19 and 30, 23 and 34, 18 and 28 |
+| Two | 49 and 115, 45 and 127, 40 and 125 | 33 and 50, 30 and 46, 26 and 37 |
 
 - An answer takes about 60 bytes for each channel, and more under loss, up to 1,400.
 - Packets that are sent again take up to half of the link from every destination, though none go to a relay that is failing for its loss.

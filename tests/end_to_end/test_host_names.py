@@ -89,3 +89,20 @@ def test_the_air_follows_a_relay_whose_name_moves(resolve_only, make_feed, sende
             assert refuses(feed, "at 127.0.1.1" if sender == "the server" else "cannot pass the air on")
             resolve_only(["h1.test"], {"h1.test": "127.0.1.2"})
             wait_until(lambda: write(feed), "publishing to resume")
+
+
+def test_an_optional_relays_name_may_be_found_after_the_start(resolve_only, make_feed):
+    feed = make_feed(start=False)
+    server = feed.servers[0]
+    set_air(feed, 'destinations = ["h1.test:9101"]', "terminals_on_group = true")
+    resolve_only([])
+    assert "cannot find an IPv4 address" in kestrel("serve", server.config, check=False).stderr
+    set_air(feed, 'optional = ["h1.test:9101"]')
+    with relay("127.0.1.1:9101", "--to", SITE_GROUP, "--interface", "lo"):
+        server.start()
+        wait_until(lambda: write(feed), "an acknowledgement")
+        wait_until(
+            lambda: "cannot find an IPv4 address" in " ".join(server.status()["problems"]), "the cause"
+        )
+        resolve_only(["h1.test"], {"h1.test": "127.0.1.1"})
+        feed.wait_until_healthy()

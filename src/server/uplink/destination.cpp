@@ -17,6 +17,14 @@ std::pair<DestinationHealth::Error, std::string> explain_bounce(int code) {
           "neighbour with `ip neighbour`"};
 }
 
+os::UdpAddress look_up(const std::string& address, bool optional, std::string& unknown) try {
+  return os::UdpAddress::parse(address);
+} catch (const InputError& error) {
+  if (!optional) throw;
+  unknown = error.what();
+  return os::UdpAddress::parse("0.0.0.0" + address.substr(address.rfind(':')));
+}
+
 os::UdpSender air_sender_to(os::UdpAddress address, const std::string& interface,
                             os::SenderSettings settings) {
   settings.destinations = {address};
@@ -28,9 +36,10 @@ os::UdpSender air_sender_to(os::UdpAddress address, const std::string& interface
 
 }  // namespace
 
-Destination::Destination(std::string named, os::SenderSettings settings, DestinationHealth judge)
+Destination::Destination(std::string named, os::SenderSettings settings, DestinationHealth judge,
+                         bool optional)
     : address(std::move(named)),
-      parsed(os::UdpAddress::parse(address)),
+      parsed(look_up(address, optional, unknown)),
       interface(parsed.is_multicast() ? settings.interface : ""),
       sender(air_sender_to(parsed, interface, std::move(settings))),
       health(std::move(judge)) {}
@@ -38,8 +47,8 @@ Destination::Destination(std::string named, os::SenderSettings settings, Destina
 std::optional<DestinationHealth::Error> Destination::send(std::span<const Bytes> datagrams, Instant now,
                                                           const Warn& warn) {
   if (health.rests(now)) return std::nullopt;
-  if (!unplugged.empty()) {
-    cause = unplugged + " has no carrier";
+  if (!unknown.empty() || !unplugged.empty()) {
+    cause = !unknown.empty() ? unknown : unplugged + " has no carrier";
     health.failed(DestinationHealth::Error::kRefused, now);
     warn(fmt::format("cannot reach {}: {}", address, cause));
   } else if (sender.send(datagrams)) {
@@ -59,6 +68,7 @@ std::optional<DestinationHealth::Error> Destination::send(std::span<const Bytes>
 
 void Destination::move_to(os::UdpAddress next, Instant now) {
   sender.redirect(parsed = next);
+  unknown.clear();
   owed = {};
   answer.reset();
   broken_at.fill(now);
@@ -70,10 +80,7 @@ void Destination::count_air(ChannelIndex channel, std::span<const Bytes> datagra
   if (refused == 0 && !(ChannelSet::every() - health.answers().channels()).has(channel)) {
     for (const Bytes& datagram : datagrams) health.sent_bytes(datagram.size());
   }
-  // The queue drops the reports that have waited so long.
-  if (const Instant before = std::exchange(last_aired, now); now - before > kTakeoverTimeout) {
-    for (Instant& broken : broken_at) broken = std::max(broken, before);
-  }
+  last_aired = now;
   health.carried_air(datagrams.size() - refused, refused, now);
   const bool are_keys =
       std::ranges::all_of(datagrams, [](ByteView each) { return wire::channel_of(each) == kKeysChannel; });
@@ -125,6 +132,7 @@ Evidence Destination::evidence(Lineage lineage, const HeardVersions& heard, Inst
 }
 
 std::string Destination::explain(Instant now) const {
+  if (!unknown.empty()) return unknown;
   return address == parsed.text() ? reason(now) : fmt::format("at {}, {}", parsed.host_text(), reason(now));
 }
 

@@ -14,8 +14,10 @@ namespace kestrel::uplink {
 using Warn = std::function<void(const std::string&)>;
 
 struct Destination {
-  /// `settings` need name no destination. Throws InputError if the interface or the address cannot be used.
-  Destination(std::string named, os::SenderSettings settings, DestinationHealth judge = {});
+  /// `settings` need name no destination. Throws InputError if the interface or the address cannot be used,
+  /// but an `optional` one's name may be found later.
+  Destination(std::string named, os::SenderSettings settings, DestinationHealth judge = {},
+              bool optional = false);
 
   /// Gives the kind of ICMP error that has come back, if one has. The caller tells `health` of that.
   std::optional<DestinationHealth::Error> send(std::span<const Bytes> datagrams, Instant now,
@@ -37,6 +39,7 @@ struct Destination {
   [[nodiscard]] std::string explain(Instant now) const;
 
   std::string address;
+  std::string unknown;  ///< Why its name has yet to lead anywhere, if so.
   os::UdpAddress parsed;
   std::string interface;
   os::UdpSender sender;
@@ -49,7 +52,7 @@ struct Destination {
   std::string cause;
   std::string unplugged;  ///< The name of its interface, while that has no carrier.
   Instant last_aired;
-  /// The last time at which a channel was sent and could not pass, or after which the sender paused.
+  /// The last time at which a channel was sent and could not pass, or was dropped before it could be sent.
   ByChannel<Instant> broken_at{};
   Instant last_bounce;
   Instant last_rested;  ///< For a refusal that came to this very sender.

@@ -127,6 +127,10 @@ void Destinations::send(std::span<const Bytes> datagrams, Instant now) {
                [&](ChannelIndex channel, std::span<const Bytes> run) { send_run(channel, run, now); });
 }
 
+void Destinations::all_missed(Instant now) {
+  for (Destination& destination : destinations_) destination.broken_at.fill(now);
+}
+
 void Destinations::send_probe(const Bytes& probe, Instant now) {
   bool towards_terminals = false;
   for (Destination& destination : in_turn()) {
@@ -192,7 +196,7 @@ void Destinations::review(const failover::Reach& all, Instant now) {
     const bool fails_others = stranger_is_lossy || names(all.lossy, destination);
     health.compare_with_others(fails_others, names(all.repeating, destination));
     health.review(all, now);
-    if (health.failing(now)) follow_name(destination, now);
+    if (health.failing(now) || !destination.unknown.empty()) follow_name(destination, now);
     if (destination.parsed.is_multicast()) continue;
     take_answer(destination, now);
     if (const auto answer = std::exchange(destination.answer, std::nullopt))

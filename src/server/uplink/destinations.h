@@ -31,7 +31,9 @@ class Destinations {
   /// as heard, and no batch is acknowledged, while no destination carries its channel. Where only relays do,
   /// it gets each datagram once one has repeated it.
   void send(std::span<const Bytes> datagrams, Instant now);
-  /// The same for a probe of the uplink, which is no trial of the air.
+  /// Call when reports have been dropped in place of being sent.
+  void all_missed(Instant now);
+  /// As send(), for a probe of the uplink, which is no trial of the air.
   void send_probe(const Bytes& probe, Instant now);
   /// Takes the relays' answers. Call again soon if it gives true.
   bool take_answers(Instant now);

@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kComparedSpan = std::chrono::seconds(2);
 /// While the loss lasts, whoever has the air finds it again well within this.
 constexpr Duration kSuspectFor = std::chrono::seconds(15);
+constexpr Duration kUntilNextTrial = std::chrono::minutes(1);
 /// Between two packets of the slowest channel.
 constexpr Duration kLongestLull = std::chrono::milliseconds(600);
 constexpr Duration kSteadyAnswers = std::chrono::milliseconds(500);
@@ -33,6 +34,7 @@ void RelayAnswers::answered(const wire::RelayAnswer& answer, std::uint64_t repea
     if (!was_lossy(now)) lossy_from_ = now + kUntilOthersSuspect;
     lossy_until_ = lost_too_much ? now + 3 * kComparedSpan / 2 : Instant();
     suspect_until_ = lost_too_much ? now + kSuspectFor : Instant();
+    spurned_until_ = lost_too_much ? now + kUntilNextTrial : Instant();
     trusted_ = repeats_air_ = !lost_too_much;
   }
   repeats_air_ = repeats_air_ && sends;
@@ -46,7 +48,8 @@ void RelayAnswers::carried_air(Instant now) {
 }
 
 bool RelayAnswers::steady(Instant now) const {
-  return steady_since_ && unanswered_ <= kMostUnansweredInProof && now - *steady_since_ >= kSteadyAnswers;
+  return now >= spurned_until_ && steady_since_ && unanswered_ <= kMostUnansweredInProof &&
+         now - *steady_since_ >= kSteadyAnswers;
 }
 
 }  // namespace kestrel::uplink

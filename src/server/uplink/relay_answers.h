@@ -59,6 +59,8 @@ class RelayAnswers {
   /// Takes what the other servers say that it does with their air.
   void compare_with_others(bool lossy, bool repeating) {
     lossy_for_others_ = lossy;
+    repeated_others_ = repeating ? std::min(repeated_others_ + 1, kReviewsOfRecovery) : 0;
+    if (repeated_others_ == kReviewsOfRecovery) spurned_until_ = {};
     trusted_ = !lossy && (trusted_ || repeating);
   }
   /// It was lossy for some server, or has repeated nobody's air since it was. It has yet to repeat this
@@ -67,11 +69,14 @@ class RelayAnswers {
     return expected() && (lossy_for_others_ || was_lossy(now) || (demanded_ && !trusted_)) && !repeats_air_;
   }
   [[nodiscard]] bool repeats_air() const { return repeats_air_ && !silent(); }
-  /// It answers, and has for so long that a broadcaster which can reach it knows that too.
+  /// It answers, and has for so long that a broadcaster which can reach it knows that too. Probes do not
+  /// show loss, so it is not steady for a server whose air it has lately lost, while it repeats no other's.
   [[nodiscard]] bool steady(Instant now) const;
 
  private:
   static constexpr int kMostUnanswered = 12;
+  /// A loss that is near the limit passes for a few seconds by chance.
+  static constexpr int kReviewsOfRecovery = 100;
 
   struct Counts {
     std::uint64_t repeated = 0;
@@ -85,6 +90,7 @@ class RelayAnswers {
   wire::RelayAnswer last_;
   wire::FurtherRelays further_;
   int unanswered_ = 0;
+  int repeated_others_ = 0;  ///< At so many reviews in a row.
   std::optional<Instant> steady_since_;
   std::optional<Counts> compared_;
   std::uint64_t last_sent_ = 0;
@@ -92,6 +98,7 @@ class RelayAnswers {
   Instant lossy_from_;
   Instant lossy_until_;
   Instant suspect_until_;
+  Instant spurned_until_;
   bool lossy_for_others_ = false;
   bool trusted_ = false;
   bool repeats_air_ = false;

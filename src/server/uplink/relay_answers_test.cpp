@@ -81,6 +81,21 @@ TEST_F(ARelay, StaysSuspectHoweverLongAgoItWasLossy) {
   EXPECT_TRUE(answers.suspect(now + 1h));
 }
 
+TEST_F(ARelay, ThatLostThisServersAirIsNoReasonToGiveItTheAirAgain) {
+  repeat_for(5s, 3);
+  const auto is_probed_for = [&](Duration span) {
+    for (const Instant end = now + span; now < end;) answers.answered({}, repeated, sent, now += 100ms);
+    return answers.steady(now);
+  };
+  EXPECT_FALSE(is_probed_for(50s));
+  EXPECT_TRUE(is_probed_for(10s)) << "its way may have been mended";
+  repeat_for(5s, 3);
+  answers.compare_with_others(false, true);
+  EXPECT_FALSE(is_probed_for(1s));
+  for (int reviews = 0; reviews < 100; ++reviews) answers.compare_with_others(false, true);
+  EXPECT_TRUE(is_probed_for(1s)) << "the loss may have been everybody's, and have ended";
+}
+
 TEST_F(ARelay, IsCountedThoughItsChannelIsOftenIdle) {
   for (int step = 0; step < 30; ++step) {
     sent += step % 3 == 0 ? 10 : 0;

@@ -67,6 +67,8 @@ std::vector<Bytes> SendQueue::take(Instant now) {
       emptied_ += air_time(bytes);
       taken_bytes_ += bytes;
       due.push_back(std::move(datagram));
+    } else if (wire::is_report_packet(datagram)) {
+      has_dropped_ = true;
     }
     waiting_bytes_ -= bytes;
   }

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <utility>
 
 #include "base/record/bytes.h"
 #include "base/record/channel_set.h"
@@ -34,6 +35,8 @@ class SendQueue {
 
   /// What may leave at once. Drops what has waited too long, which for a report is kTakeoverTimeout.
   std::vector<Bytes> take(Instant now);
+  /// Whether take() has dropped a report since the last call.
+  bool take_news_of_drop() { return std::exchange(has_dropped_, false); }
   /// Says when the last take had left, so that a sender which was held up does not then send a second burst.
   void sent(Instant now);
   /// Gives up this much of the link, which others use.
@@ -60,6 +63,7 @@ class SendQueue {
   /// In the order of leaving. The pacer bounds it, through free_at().
   std::multimap<Instant, Waiting> waiting_;
   std::size_t waiting_bytes_ = 0;
+  bool has_dropped_ = false;
 };
 
 }  // namespace kestrel::uplink

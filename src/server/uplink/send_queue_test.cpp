@@ -159,6 +159,8 @@ TEST(SendQueue, OfAStarvedSenderDropsNoPageThatTheCycleHasCounted) {
   queue.add({packet_on(wire::Flow::kBulk), packet_on(wire::Flow::kSeals)}, ShapedLink::kStart);
   EXPECT_EQ(queue.take(ShapedLink::kStart + 2 * kTakeoverTimeout),
             std::vector<Bytes>{packet_on(wire::Flow::kBulk)});
+  EXPECT_TRUE(queue.take_news_of_drop()) << "no destination may vouch for that seal";
+  EXPECT_FALSE(queue.take_news_of_drop());
 }
 
 TEST(SendQueue, LeavesUnusedNoMoreThanOneBurstASecondAndAThousandth) {

@@ -32,7 +32,8 @@ std::vector<Destination> destinations_of(const settings::ServerConfig& config) {
     const auto relay = std::ranges::find(air.relays, address, &settings::RelayChannels::address);
     const ChannelSet declared = relay != air.relays.end() ? relay->channels : ChannelSet::every();
     destinations.emplace_back(address.to_string(), sending,
-                              DestinationHealth(needs_evidence, witnesses, declared));
+                              DestinationHealth(needs_evidence, witnesses, declared),
+                              std::ranges::count(air.optional, address) > 0);
   }
   if (air.multicast)
     destinations.emplace_back(air.multicast->address.to_string(), sending).serves_terminals =
@@ -105,6 +106,7 @@ void SendingThread::run(const std::stop_token& stop) {
   for (Instant review_due, look_due; !stop.stop_requested();) {
     Duration idle = transmitter_.send_packets(send);
     const Instant now = os::local_now();
+    if (transmitter_.take_news_of_drop()) destinations_.all_missed(now);
     if (destinations_.take_answers(now)) idle = std::min(idle, kBetweenLooks);
     send_again(now);
     if (const std::optional<Bytes> probe = uplinks_.take_probe(now)) destinations_.send_probe(*probe, now);

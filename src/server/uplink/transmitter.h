@@ -35,8 +35,9 @@ class Transmitter {
   /// Sends what is due from the queue, and gives the same. It is for one thread alone, and never waits for
   /// the Multiplex.
   Duration send_packets(const Send& send);
-  /// As SendQueue::leave_room.
+  /// These two are as SendQueue's.
   void leave_room(std::size_t bytes);
+  bool take_news_of_drop();
   /// Notified when those are due sooner.
   os::Wakeup& making_wakeup() { return making_wakeup_; }
   os::Wakeup& sending_wakeup() { return sending_wakeup_; }
