@@ -16,5 +16,5 @@ A second reading comes from facts: a minor unit, a multiplier, a minus, a zero, 
 
 ## What it costs, and what is left
 
-A file with values and neither prices nor currencies shows no gain once the market has moved, since 12,589.50 dollars cannot be told from euros after a rise of 9%. Its owner gives the role once.
+The first version let a column of currencies vouch for the value, and a model tester showed a dollar value beside `EUR`. So a file with bare values and no prices shows no gain once the market has moved, since 12,589.50 dollars cannot be told from euros after a rise of 9%. Its owner gives the role once.
 A unit's cost in a file of several currencies is still believed, since it is a price. So is a bare cost in a file of one currency that has no other figures, though its owner's account may be in another. Nothing in such a file could show that.

@@ -156,14 +156,15 @@ class CostRow {
     return {};
   }
 
-  /// Whether the row's value is in the currency of the feed's price. No rate is 1 to the last digit.
-  [[nodiscard]] bool has_local_value(const Rounded& value, const std::string& stated) const {
-    std::optional<Rounded> price = rounded(Role::kPrice);
-    if (const auto hundredths = rounded(Role::kPriceInHundredths)) price = hundredths->times(0.01);
-    if (!price && !stated.empty()) return true;
-    return price.value_or(Rounded{std::abs(quote_.price.value_or(0))})
-        .times(quantity() * multiplier())
-        .may_equal(value);
+  /// Whether the row's value is what this price gives. No rate is 1 to the last digit.
+  [[nodiscard]] bool is_value_at(const std::optional<Rounded>& price) const {
+    const std::optional<Rounded> value = rounded(Role::kValue);
+    return price && value && price->times(quantity() * multiplier()).may_equal(*value);
+  }
+
+  [[nodiscard]] std::optional<Rounded> own_price() const {
+    const std::optional<Rounded> hundredths = rounded(Role::kPriceInHundredths);
+    return hundredths ? hundredths->times(0.01) : rounded(Role::kPrice);
   }
 
   /// What suggests that a cost with no currency of its own is in another than the price's. Empty if nothing
@@ -174,9 +175,16 @@ class CostRow {
         converted && !fits(table_.columns[*converted].currency, quote_.currency))
       return "the file converts its values";
     if (table_.find(Role::kPriceInHundredths) && !is_of_row()) return "the file's prices are in hundredths";
-    if (const std::optional<Rounded> value = rounded(Role::kValue))
-      return has_local_value(*value, stated) ? "" : "no price in its row bears out its value";
-    if (quote_.is_in_minor_unit) return "its price is in " + quote_.currency;
+    if (rounded(Role::kValue)) {
+      const std::string unit = figure_in(row_.cell(table_.find(Role::kValue)), mark_).value().unit;
+      if (!unit.empty() && !quote_.currency.empty() && !fits(unit, quote_.currency))
+        return "its value is in " + unit;
+      if (is_value_at(Rounded{std::abs(quote_.price.value_or(0))})) return {};
+      if (own_price() ? !is_value_at(own_price()) : unit.empty())
+        return "no price in its row bears out its value";
+    } else if (quote_.is_in_minor_unit) {
+      return "its price is in " + quote_.currency;
+    }
     const std::string mark = cost().mark();
     const auto may_be_meant = [&](const std::string& code) { return mark.empty() || fits(mark, code); };
     const bool is_alone = is_of_row() && cells_.size() == 1 && (stated.empty() || stated == "$");

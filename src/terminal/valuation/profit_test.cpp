@@ -117,13 +117,18 @@ TEST_F(Profits, NeedTheCostsCurrency) {
   EXPECT_EQ(gain("Symbol,Qty,Cost Basis\nL,100,20000p\n"), "5000");
   for (const char* holdings : {"Symbol,Qty,Cost Basis\nL,100,200.00\n", "Symbol,Qty,Avg Cost\nL,100,2.00\n",
                                "Symbol,Qty,Value,Cost Basis\nE,100,763.00,720\n",
+                               "Symbol,Qty,Currency,Value,Cost Basis\nE,100,EUR,763.00,720\n",
+                               "Symbol,Qty,Currency,Value,Cost Basis\nE,100,EUR,$763.00,720\n",
+                               "Symbol,Qty,Price,Value,Cost Basis\nE,100,7.63,763.00,720\nA,1,12,12,8\n",
                                "Symbol,Qty,Currency,Price,Value,Cost Basis\nE,100,EUR,7.00,714.00,720\n",
                                "Symbol,Qty,Price,Value,Avg Cost\nE,100,7.00,763.00,7.20\n",
                                "Symbol,Qty,Cost Basis\nE,100,720\nA,1,8\n"})
     EXPECT_THAT(gain(holdings), HasSubstr("may be in another currency")) << holdings;
   for (const char* holdings :
-       {"Symbol,Qty,Price,Value,Cost Basis\nE,100,7.13,713.40,720\nA,1,12,12,8\n",
-        "Symbol,Qty,Value,Cost Basis\nE,100,700.00,720\n", "Symbol,Qty,Value,Cost Basis\nE,100,763.00,€720\n",
+       {"Symbol,Qty,Price,Value,Cost Basis\nE,100,7.13,713.40,720\n",
+        "Symbol,Qty,Currency,Price,Value,Cost Basis\nE,100,EUR,7.13,713.40,720\nA,1,USD,12,12,8\n",
+        "Symbol,Qty,Value,Cost Basis\nE,100,€713.40,720\n", "Symbol,Qty,Value,Cost Basis\nE,100,700.00,720\n",
+        "Symbol,Qty,Value,Cost Basis\nE,100,763.00,€720\n",
         "Symbol,Qty,Currency,Cost Basis\nE,100,EUR,720\nA,1,USD,8\n",
         "Symbol,Qty,Avg Cost\nE,100,7.2\nA,1,8\n"})
     EXPECT_EQ(gain(holdings), "-20") << holdings;
@@ -238,6 +243,25 @@ TEST_F(Profits, OneAdviceLetsEverySplitIn) {
     if (as_of.empty()) continue;
     ASSERT_FALSE(value(held, "", as_of).partial()) << story << ": " << as_of;
   }
+}
+
+TEST(Splits, StopAPriceThatIsOlderThanThey) {
+  using Type = FieldInfo::Type;
+  const FeedInfo info{1,
+                      {{"last", Type::kInt}, {"traded", Type::kTimestamp}, {"split", Type::kTimestamp}},
+                      R"({"price": "last", "price_time": "traded", "action_date": "split"})"};
+  const auto portfolio =
+      std::make_shared<Portfolio>(Portfolio{.holdings = {{.key = "A"}}, .basis = Basis::kStandard});
+  const auto is_valued = [&](const char* traded, const char* split) {
+    Answer answer{.fields = info.fields,
+                  .records = {{"A", true, {5, Profits::time_of(traded), Profits::time_of(split)}}}};
+    answer.stamp.time = Profits::time_of("2030-02-02");
+    return !value_portfolio(portfolio, pricing_rules(info), answer, "", HoldingsDate("2030-02-01")).partial();
+  };
+  EXPECT_FALSE(is_valued("2030-01-30T16:00:00Z", "2030-01-31"));
+  EXPECT_FALSE(is_valued("2030-01-31T08:59:59Z", "2030-01-31T09:00:00Z"));
+  EXPECT_TRUE(is_valued("2030-01-31T09:00:00Z", "2030-01-31"));
+  EXPECT_TRUE(is_valued("2030-01-31T09:00:00Z", "2030-01-31T09:00:00.5Z"));
 }
 
 TEST_F(Profits, EveryItemOfTheDateCounts) {
