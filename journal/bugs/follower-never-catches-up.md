@@ -12,6 +12,9 @@
 | Keeping only the pages | A burst still made the follower wait for 24.8 s. Its new pages are empty until they air, and went with the report that filled them. |
 | Keeping that report too | The longest wait was 1.2 s. The follower that had been off was level again within 45 s, and lost nothing. These are single runs of the testers' scripts. |
 
-**Cost.** While a follower is behind, other channels have up to a quarter less of the cache.
+The first form of this gave each channel of tapes its quarter, ahead of everything. A second model tester showed that four idle followers then evicted a market that fitted.
+There is now one quarter for all, after keys and prices, and none while the market fits. It goes to the pages nearest to each follower, since in the order of keys a stalled one took it all.
 
-**Test.** `TapeBeyondTheCache.HasTheEntriesAheadOfAFollowerInHandAfterATurn`.
+**Cost.** While a follower is behind, a market beyond the cache has up to a quarter less of it.
+
+**Test.** `TapeBeyondTheCache.HasTheEntriesAheadOfAFollowerInHandAfterATurn` and `MemoryShares.GiveAllFollowersAQuarterAtMostAndNothingOfAMarketThatFits`.

@@ -9,4 +9,4 @@ group whose successor is dropped, while another group's edit beside it is what m
 
 **Cost.** A few more candidates, which the cached pages then rule out.
 
-**Test.** `SieveAndCuts.AnEditWhoseSuccessorWasCutRulesNothingOut`.
+**Test.** `SieveAndCuts.AnEditWhoseSuccessorWasCutRulesNothingOut`. With the fix taken out, 80 seeds of the simulation did not find it.

@@ -11,3 +11,5 @@ The ranges of the pages of keys, by which it walks, had the same fault.
 **Cost.** Such a search waits for the repair of the later groups.
 
 **Test.** `SnapshotSearch.FindsARecordThatWasRemovedWhileOnlyTheFirstSectionCame`.
+
+With the fix taken out, random searches missed it in 80 seeds of the simulation. Its searching terminal now also looks for a record that went while the later groups were behind, and one of 60 seeds then found it.

@@ -9,11 +9,11 @@
 | A snapshot's search aborted when keys were deleted under another prefix. | Any closed page might have had its records. |
 | A watch of ten records was refused when the market opened. | It kept the key of every match. |
 
-**Fix.** A sieve learns from the pages of keys which pages its range has, adds those that gain a part of it, and ignores all others. For a snapshot those are the present pages if none has changed
-its range since, and otherwise also every page that has. Candidates take a bit each. Keys beyond the limit and a spare thirty-second of the cache go back to being bits, and are looked up again when the earlier ones run short.
+**Fix.** A sieve learns from the pages of keys which pages its range has, adds those that gain a part of it, and ignores all others. A snapshot adds the pages whose ranges changed in the same version
+as one of those, going backwards. At first it added every page that had changed, and did not wait for a long range to be walked, so a second tester still got aborts. Candidates take a bit each. Keys beyond the limit and a spare thirty-second of the cache go back to being bits, and are looked up again when the earlier ones run short.
 
 Dropping such keys and sifting again was the first idea. A search whose candidates mostly fail would then have found the same ones again for ever.
 
-**Cost.** Beyond the cache, a watch that runs through its spare keys waits for pages of keys again.
+**Cost.** Beyond the cache, a watch that runs through its spare keys waits for pages of keys again. A search whose first condition nearly every record meets took over 130 s in a cache of 1 MB, where it used to be refused.
 
 **Test.** `SearchFarBeyondTheCache.OfASmallPrefixEndsThoughEveryOtherPriceKeepsChanging`, `SearchOfClosedPages.AnswersASnapshotUnderAnotherPrefix` and `Search.HoldsFewOfTheMatchesBeyondItsLimitAndFindsThemWhenTheyAreDue`.

@@ -43,8 +43,9 @@ constexpr double kHoldShareOverPackets = 1.0 / 16;
 /// In each section, ahead of any page, for a snapshot that is waiting. A whole wait's reports would evict
 /// half of the pages, and so lengthen every other wait. See journal/waiting-snapshots.md.
 constexpr double kWaitingHoldShare = 1.0 / 16;
-/// The pages that tapes' followers have yet to read.
-constexpr double kAheadShare = 1.0 / 4;
+/// The pages that tapes' followers have yet to read, of their channel's share. That grows with them if it
+/// can.
+constexpr double kAheadShare = 3.0 / 4;
 constexpr double kOldValuesShare = 1.0 / 4;
 /// Each section's repair window, in a cache that is less than the second share of what the feed expects.
 constexpr double kWindowShare = 1.0 / 6;
@@ -359,13 +360,14 @@ void CachePolicy::weigh_own_market() {
 }
 
 void CachePolicy::weigh_ahead() {
-  ahead_ = own_market_.limit_ahead(layout_.all_groups(), share_of(cache_bytes_, kAheadShare));
+  ahead_ = own_market_.limit_ahead(layout_.all_groups(),
+                                   std::min(share_of(share_, kAheadShare), cache_bytes_ / 4));
 }
 
 std::size_t CachePolicy::ahead_bytes() const {
   std::size_t bytes = ahead_.bytes;
   for (const ReportRing& ring : rings_) bytes += ring.bytes_between(ahead_.unaired_since, ring.head());
-  return std::min(bytes, share_of(cache_bytes_, kAheadShare));
+  return bytes;
 }
 
 void CachePolicy::tidy(std::size_t bytes, Instant now) {

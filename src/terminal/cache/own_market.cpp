@@ -26,23 +26,35 @@ double OwnMarket::unused_favour() const {
   return kMostFavoured - static_cast<double>(repeated_.count()) / static_cast<double>(stretches);
 }
 
-bool OwnMarket::is_ahead(const KeyRange& keys) const {
-  return std::ranges::any_of(ahead_, [&](const KeyRange& range) { return overlap(range, keys); });
+void OwnMarket::read_ahead(std::vector<KeyRange> ranges) {
+  ahead_ = std::move(ranges);
+  std::ranges::sort(ahead_, {}, &KeyRange::lower);
+}
+
+const KeyRange* OwnMarket::follower_of(const KeyRange& keys) const {
+  const auto later =
+      keys.upper ? std::ranges::lower_bound(ahead_, *keys.upper, {}, &KeyRange::lower) : ahead_.end();
+  return later != ahead_.begin() && overlap(*std::prev(later), keys) ? &*std::prev(later) : nullptr;
 }
 
 OwnMarket::Ahead OwnMarket::limit_ahead(GroupSet groups, std::size_t most_bytes) {
-  ahead_until_.reset();
+  too_far_ahead_.clear();
   if (ahead_.empty()) return {};
-  std::map<std::string, PageNumber> by_first_key;
+  std::map<const KeyRange*, std::map<std::string, PageNumber>> by_follower;
   pages_.table(kKeyGroup).each([&](PageNumber page, const CachedPage&) {
-    if (KeyRange range = pages_.range_of(page); is_ahead(range))
-      by_first_key.emplace(std::move(range.lower), page);
+    const KeyRange range = pages_.range_of(page);
+    if (const KeyRange* follower = follower_of(range)) by_follower[follower].emplace(range.lower, page);
   });
+  // One that has stalled must not take the room of the others.
+  std::multimap<std::size_t, PageNumber> by_distance;
+  for (const auto& [follower, pages] : by_follower) {
+    for (std::size_t distance = 0; const auto& [key, page] : pages) by_distance.emplace(distance++, page);
+  }
   Ahead ahead;
-  for (Bytes scratch; const auto& [key, page] : by_first_key) {
+  for (Bytes scratch; const auto& [distance, page] : by_distance) {
     if (ahead.bytes >= most_bytes) {
-      ahead_until_ = key;
-      break;
+      too_far_ahead_.insert(page);
+      continue;
     }
     for (GroupSet left = groups; left != 0;) {
       const GroupIndex group = take_lowest(left);
@@ -61,7 +73,7 @@ OwnMarket::Claim OwnMarket::claim_of(PageNumber page) const {
       pages_.table(kKeyGroup).find(record_id(page, 0)) == nullptr)
     return Claim::kNone;
   const KeyRange range = pages_.range_of(page);
-  if (is_ahead(range) && (!ahead_until_ || range.lower < *ahead_until_)) return Claim::kAhead;
+  if (follower_of(range) != nullptr && !too_far_ahead_.contains(page)) return Claim::kAhead;
   const auto overlaps = [&](const std::string& prefix) {
     return range.contains(prefix) || range.lower.starts_with(prefix);
   };

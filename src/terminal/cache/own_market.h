@@ -2,6 +2,7 @@
 #pragma once
 
 #include <bitset>
+#include <set>
 
 #include "terminal/cache/page_cache.h"
 
@@ -25,13 +26,14 @@ class OwnMarket {
   void set_narrow_overall(bool is_narrow) { is_narrow_overall_ = is_narrow; }
   /// Tapes' followers have yet to read these ranges. A follower asks for few entries at a time, so unless the
   /// pages ahead of it are kept as they pass, it moves on by only so many in each turn.
-  void read_ahead(std::vector<KeyRange> ranges) { ahead_ = std::move(ranges); }
+  void read_ahead(std::vector<KeyRange> ranges);
   [[nodiscard]] bool reads_ahead() const { return !ahead_.empty(); }
   struct Ahead {
     std::size_t bytes = 0;
     Version unaired_since = kNever;  ///< Some have not aired yet, and are made from the reports after this.
   };
-  /// Leaves that claim to the first of their pages, as far as those take `most_bytes` in these groups.
+  /// Leaves that claim to the pages that are nearest to a follower, as far as those take `most_bytes` in
+  /// these groups.
   Ahead limit_ahead(GroupSet groups, std::size_t most_bytes);
   /// A page has no claim unless its keys are cached.
   [[nodiscard]] Claim claim_of(PageNumber page) const;
@@ -47,15 +49,16 @@ class OwnMarket {
     return static_cast<std::size_t>(pages_.share_before(key) * kStretches);
   }
 
-  [[nodiscard]] bool is_ahead(const KeyRange& keys) const;
+  /// The nearest of those ranges that has any of these keys, or null.
+  [[nodiscard]] const KeyRange* follower_of(const KeyRange& keys) const;
   [[nodiscard]] bool favours_reads() const {
     return repeated_.any() && (is_narrow_overall_ || unused_favour() >= 0);
   }
 
   const PageCache& pages_;
   std::vector<std::string> kept_prefixes_;
-  std::vector<KeyRange> ahead_;
-  std::optional<std::string> ahead_until_;
+  std::vector<KeyRange> ahead_;  ///< In order. Those that overlap have the same end.
+  std::set<PageNumber> too_far_ahead_;
   std::array<std::bitset<16>, kStretches> touches_;  ///< By each of the latest reads.
   std::bitset<kStretches> repeated_;
   bool is_narrow_overall_ = false;

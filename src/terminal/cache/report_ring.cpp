@@ -153,6 +153,17 @@ void ReportRing::release_bytes(bool all) {
   stream_.discard_before(all ? first : std::min(first, stream_.window_start()));
 }
 
+// A range passes from one page to another within one version.
+void ReportRing::add_forebears(Version since, std::set<PageNumber>& pages) const {
+  for (auto first = range_changes_.rbegin(); first != range_changes_.rend() && first->first > since;) {
+    const auto end = std::find_if(first, range_changes_.rend(),
+                                  [&](const auto& each) { return each.first != first->first; });
+    if (std::any_of(first, end, [&](const auto& each) { return pages.contains(each.second.page); }))
+      std::for_each(first, end, [&](const auto& each) { pages.insert(each.second.page); });
+    first = end;
+  }
+}
+
 const RangeChange* ReportRing::range_change_after(Version version, PageNumber page) const {
   for (auto change = range_changes_.rbegin(); change != range_changes_.rend() && change->first > version;
        ++change) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "format/repair/report_stream.h"
 #include "format/report_codec/section_codec.h"
@@ -75,6 +76,8 @@ class ReportRing {
   /// Frees the bytes that no entry needs. Those that repair needs stay unless `all`.
   void release_bytes(bool all);
 
+  /// Adds the pages that may have had a part of these pages' ranges at any time since a version.
+  void add_forebears(Version since, std::set<PageNumber>& pages) const;
   /// The last change to a page's range after a version, or null.
   [[nodiscard]] const RangeChange* range_change_after(Version version, PageNumber page) const;
   [[nodiscard]] Commit heading(const Entry& entry) const;

@@ -65,7 +65,6 @@ class Sieve {
 
     std::set<PageNumber> pages;
     std::optional<std::string> reached = "";  ///< The first key whose page may not be among those.
-    bool has_moved = false;                   ///< One of them has had another range since the pinned version.
   };
   struct Findings {
     [[nodiscard]] std::size_t waiting() const { return edited.size() + slots.size(); }
@@ -96,8 +95,8 @@ class Sieve {
   /// `edits` are a report's for the filter's fields, and those that empty slots.
   void follow(Version version, std::span<const RangeChange> ranges, std::span<const Edit> edits);
   void start_again();
-  /// Goes on through the cached pages of keys.
-  void find_scope();
+  /// Goes on through the cached pages of keys. Returns whether it stopped at its limit.
+  bool find_scope();
   [[nodiscard]] bool is_in_scope(PageNumber page) const;
   /// Has the rings' reports sifted: all of them, or those after the pinned version.
   void read_rings();

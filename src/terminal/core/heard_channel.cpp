@@ -81,7 +81,7 @@ MemoryNeed HeardChannel::memory_need() const {
     pages.bytes = std::max(pages.bytes, held);
   }
   need.is_tape = tape_channels(cache->schema()->channels).has(index());
-  if (need.is_tape) need.fixed_bytes += cache->policy().ahead_bytes();
+  if (need.is_tape) need.ahead_bytes = cache->policy().ahead_bytes();
   need.valued_bytes = cache->policy().valued_bytes();
   need.kept_bytes = cache->policy().claimed_bytes(OwnMarket::Claim::kKept);
   need.favoured_bytes = cache->policy().claimed_bytes(OwnMarket::Claim::kRead);

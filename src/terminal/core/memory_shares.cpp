@@ -14,6 +14,8 @@ constexpr double kHeadroomBytes = 32'000;
 
 /// So much of the limit lets followers keep up with tapes, however crowded the cache is.
 constexpr double kTapeAllowance = 1.0 / 32;
+/// So much more lets those that have fallen behind catch up, on all channels together.
+constexpr double kAheadAllowance = 1.0 / 4;
 
 struct Claim {
   double bytes = 0;
@@ -57,6 +59,20 @@ std::vector<Claim> claims_for_pages(std::span<const MemoryNeed> needs, Section s
   return claims;
 }
 
+/// Meets a part of the claims of `tapes`, from at most `most`. Returns what that takes.
+double grant_ahead(std::span<const MemoryNeed> needs, double most, std::vector<Claim>& tapes,
+                   std::vector<double>& shares) {
+  std::vector<Claim> ahead;
+  for (const MemoryNeed& need : needs) ahead.push_back({static_cast<double>(need.ahead_bytes)});
+  std::vector<double> granted(needs.size());
+  const double left = grant(ahead, most, granted);
+  for (std::size_t at = 0; at < needs.size(); ++at) {
+    shares[at] += granted[at];
+    tapes[at].bytes = std::max(tapes[at].bytes - granted[at], 0.0);
+  }
+  return most - left;
+}
+
 }  // namespace
 
 std::vector<std::size_t> share_memory(std::span<const MemoryNeed> all_needs, std::size_t limit) {
@@ -95,6 +111,12 @@ std::vector<std::size_t> share_memory(std::span<const MemoryNeed> all_needs, std
     }
     left = grant(own, left, shares);
   }
+  // Followers take nothing from a market that would fit.
+  double wanted = 0;
+  for (const Claim& claim : rest) wanted += claim.bytes;
+  if (wanted > left + allowed)
+    left -=
+        grant_ahead(all_needs, std::min(left, kAheadAllowance * static_cast<double>(limit)), tapes, shares);
   grant(tapes, grant(rest, left, shares), shares);
 
   const double scale = static_cast<double>(limit) / std::max(std::reduce(shares.begin(), shares.end()), 1.0);

@@ -27,6 +27,7 @@ struct MemoryNeed {
   std::size_t favoured_bytes = 0;
   /// Its channel has only tapes. Past a small allowance for all such, its reports and pages come last of all.
   bool is_tape = false;
+  std::size_t ahead_bytes = 0;  ///< Those of a tape's that followers have yet to read.
 
   [[nodiscard]] std::size_t bytes() const {
     return fixed_bytes + log_bytes + pages[kFirstSection].bytes + pages[kOtherSection].bytes;

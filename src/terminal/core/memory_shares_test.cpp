@@ -38,6 +38,17 @@ TEST(MemoryShares, GiveTapesOnlyASmallAllowanceUntilTheOthersFit) {
   EXPECT_GT(share_memory(needs, 200'000'000)[1], 40'000'000);
 }
 
+TEST(MemoryShares, GiveAllFollowersAQuarterAtMostAndNothingOfAMarketThatFits) {
+  const auto share_of_market = [](std::size_t other_bytes) {
+    std::vector<MemoryNeed> needs(
+        5, {.pages = {{{30'000'000, 4s}, {}}}, .is_tape = true, .ahead_bytes = 16'000'000});
+    needs.front() = {.pages = {{{16'000'000, 4s}, {other_bytes, 40s}}}};
+    return static_cast<double>(share_memory(needs, 64'000'000).front());
+  };
+  EXPECT_NEAR(share_of_market(40'000'000), 17e6 + 40e6, 1e5);
+  EXPECT_NEAR(share_of_market(400'000'000), 64e6 - 2e6 - 16e6, 2e5);
+}
+
 TEST(MemoryShares, HoldEverythingWhenThereIsRoom) {
   EXPECT_GT(shares_of(400)[0], 177);
   EXPECT_GT(shares_of(400)[1], 91);

@@ -10,7 +10,7 @@ TEST(TapeBeyondTheCache, HasTheEntriesAheadOfAFollowerInHandAfterATurn) {
   store::StoreBuilder builder(quote_schema());
   for (std::uint64_t number = 1; number <= 40'000; ++number)
     builder.add({entry_key("tape:A", {1, number}), std::int64_t{1}, Value(), noise(random, 60)});
-  Rig rig(builder.finish(), 700'000);
+  Rig rig(builder.finish(), 1'000'000);
   rig.loss = 0;
   const auto watch_after = [&](std::uint64_t number) {
     return rig.terminal->open({.prefix = entry_prefix("tape:A"),
@@ -18,10 +18,12 @@ TEST(TapeBeyondTheCache, HasTheEntriesAheadOfAFollowerInHandAfterATurn) {
                                .after = entry_key("tape:A", {1, number}),
                                .watch = true});
   };
-  core::ReadId watch = watch_after(5000);
+  const core::ReadId stalled = watch_after(100);
+  ASSERT_TRUE(rig.await(stalled, 60s)) << rig.pending.reason;
+  core::ReadId watch = watch_after(25'000);
   ASSERT_TRUE(rig.await(watch, 60s)) << rig.pending.reason;
   rig.run(2 * rig.status().cycle);
-  for (std::uint64_t number = 5100; number < 6500; number += 100, rig.run(rig.status().cycle / 10)) {
+  for (std::uint64_t number = 25'100; number < 25'900; number += 100, rig.run(rig.status().cycle / 6)) {
     const core::ReadId next = watch_after(number);
     ASSERT_TRUE(rig.await(next, 0s)) << number << " " << rig.pending.reason;
     rig.terminal->close(std::exchange(watch, next));
