@@ -92,26 +92,9 @@ void doubt_signs_of_other_files(Draft& draft) {
   if (!file.empty()) draft.layout.signs.insert(file);
 }
 
-/// A file that does not show a sign cannot show that it has turned, so the one that its owner supplied holds
-/// only for the amount that was shown.
-void doubt_supplied_signs(Draft& draft) {
-  for (std::size_t index = 0; index < draft.reading->rows.size(); ++index) {
-    const RowReading& use = draft.reading->rows[index];
-    const auto saved = own_choice_in(draft.base.rows, use);
-    if (!use.holding || saved == draft.base.rows.end() || saved->first == use.own_key()) continue;
-    const Rule& rule = saved->second;
-    const bool is_unmarked_debt =
-        rule.effect == Effect::kOwed && written_amount(use) > 0 && negating_side_of(draft, index).empty();
-    if (is_unmarked_debt || rule.makes_short())
-      reopen_row(draft, index,
-                 "its amount has changed, and the file does not show its sign. Is it the same?");
-  }
-}
-
 }  // namespace
 
 void doubt_signs(Draft& draft) {
-  doubt_supplied_signs(draft);
   if (is_named(draft.reading->portfolio)) doubt_signs_of_other_files(draft);
   for (const auto& [negator, rows] : negated_rows(draft)) {
     const std::string plus = negator + " positive";
