@@ -40,6 +40,10 @@ A previous close or a term is written once and not at each tick, so a stream hol
 
 Our first version left the name out of the terms, and a tester's case still showed, since a drafted feed declares no identifier. A new name now counts if the file has a new price too.
 
+A model tester then found five holes in this rule, each of which is now a test. A split that an earlier file had announced changed no term on its night, so a date counts as new until the day after it is over.
+A correction could bring a date alone. A key that was taken whole kept its streamed bid. With both options `terms` won, and tore the split for which `stale` was given.
+And a refusal told only of its first kind, though its advice also took the keys of another.
+
 The servers apply the loader's rule again at the commit, so they would have kept the very prices that the operator had overruled. `TAKE` names those keys.
 A tick that comes between the comparison and the commit stays, as if it had come just after the load.
 

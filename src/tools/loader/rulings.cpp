@@ -43,13 +43,14 @@ Rulings::Rulings(const SourcedFile& file, const FeedView& feed, const Checks& ov
       prices_(fields_of_rules(file.schema, {"price", "previous_close"})),
       price_time_(fields_of_rules(file.schema, {"price_time"})),
       terms_(terms_of_price(file.schema)),
+      units_(fields_of_rules(file.schema, {"currency", "multiplier"})),
       split_(fields_of_rules(file.schema, {"action_date"})),
       name_(fields_of_rules(file.schema, {"name"})),
       fields_(file.content.fields),
       defaults_(defaults_of(file.schema)) {
   for (const FieldIndex field : fields_) columns_.set(field);
   for (std::size_t field = 0; field < file.schema.fields.size(); ++field) {
-    if (may_be_of_source() && !columns_[field] && (prices_[field] || price_time_[field]))
+    if (guards_terms() && !columns_[field] && (prices_[field] || price_time_[field] || split_[field]))
       fields_.push_back(static_cast<FieldIndex>(field));
   }
 }
@@ -72,7 +73,7 @@ Ruling Rulings::rule(std::size_t index, const Row& live, Standing standing) {
   why_.assign(columns, nullptr);
   if (!file_.number) guard_correction(it);
   if (file_.lists() && standing != Standing::kDormant) leave_live_values(it, standing == Standing::kJoining);
-  if (may_be_of_source()) keep_whole(it, standing);
+  if (guards_terms()) keep_whole(it, standing);
   // A value is shown only where the servers are sure to leave it, and not to refuse its key.
   const bool may_show = !it.ruling.takes && standing == Standing::kListed && feed_.may_roll(key);
   it.ruling.shown &= may_show ? it.ruling.left : FieldSet();
@@ -124,8 +125,8 @@ void Rulings::leave_live_values(Case& it, bool joins) {
       is_doubted = true;
       if (doubted_.first.empty())
         doubted_.first =
-            fmt::format("{} of {}, which may be live: {}", in_quotes(file_.schema.fields[field].name),
-                        in_quotes(it.key), *hold.why);
+            fmt::format("the file would change {} of {}, which may be live: {}",
+                        in_quotes(file_.schema.fields[field].name), in_quotes(it.key), *hold.why);
     }
   }
   if (is_doubted) doubted_.keys.add(it.key);
@@ -143,7 +144,10 @@ void Rulings::guard_correction(const Case& it) {
     return (has_several || goes_back) && live_fields_.may_be_streamed(it.key, it.origins, field);
   });
   if (undone == fields_.end()) return;
-  if (corrected_.first.empty()) corrected_.first = in_quotes(file_.schema.fields[*undone].name);
+  if (corrected_.first.empty())
+    corrected_.first =
+        fmt::format("the file fits no source, and as a correction it would replace the live {} of {}",
+                    in_quotes(file_.schema.fields[*undone].name), in_quotes(it.key));
   corrected_.keys.add(it.key);
 }
 
@@ -174,87 +178,117 @@ void Rulings::take_prices(Case& it) const {
   it.ruling.left &= ~(prices_ | price_time_);
   if (kept_prices(it).none() && (it.changing() & prices_).none()) return;
   for (std::size_t at = file_.content.fields.size(); at < fields_.size(); ++at)
-    it.ruling.cleared[fields_[at]] = has_value(it.live[at]);
+    it.ruling.cleared[fields_[at]] = has_value(it.live[at]) && !split_[fields_[at]];
+}
+
+/// A valuation may name any decimal as its price, such as a bid.
+void Rulings::take_whole(Case& it) const {
+  take_prices(it);
+  it.ruling.takes = true;
+  for (std::size_t at = 0; at < file_.schema.fields.size(); ++at) {
+    const auto field = static_cast<FieldIndex>(at);
+    if (file_.schema.fields[field].type != FieldType::kDecimal || terms_[field]) continue;
+    it.ruling.left.reset(field);
+    if (!columns_[field] && live_fields_.may_be_streamed(it.key, it.origins, field))
+      it.ruling.cleared.set(field);
+  }
+}
+
+bool Rulings::repeats_itself(const Case& it, FieldIndex field) const {
+  return it.origins.of(field).follows(file_.schema.fields[field], it.row[field]);
+}
+
+/// Its date may have come in an earlier file than its prices. A bare day lasts, in some zone, into the next.
+FieldSet Rulings::pending_split(const Case& it) const {
+  const Duration earliest = (feed_.state.today - std::chrono::days(1)).time_since_epoch();
+  FieldSet pending;
+  for (std::size_t at = 0; at < fields_.size(); ++at) {
+    const auto* time = split_[fields_[at]] ? std::get_if<std::int64_t>(&it.live[at]) : nullptr;
+    pending[fields_[at]] =
+        time != nullptr && Duration(*time) >= earliest && !it.origins.of(fields_[at]).may_be_written();
+  }
+  return pending;
+}
+
+/// A file that still lacks a split or an identifier that was published since has nothing against it, unless
+/// its price is from before too.
+FieldSet Rulings::contradicted(const Case& it, FieldSet kept_terms) const {
+  bool goes_back = false;
+  for (const FieldIndex field : file_.content.fields)
+    goes_back = goes_back || (prices_[field] && it.changing()[field] && repeats_itself(it, field));
+  for (const FieldIndex field : file_.content.fields) {
+    if (kept_terms[field] && !goes_back && !units_[field] && repeats_itself(it, field))
+      kept_terms.reset(field);
+  }
+  return kept_terms;
 }
 
 void Rulings::keep_whole(Case& it, Standing standing) {
+  const bool passes_over_news = std::ranges::any_of(fields_, [&](FieldIndex field) {
+    return prices_[field] && it.ruling.left[field] && it.differing[field] && !repeats_itself(it, field);
+  });
   // A feed may have no identifier but the name. A new name with the old price is only a new spelling.
-  const auto is_passed_over = [&](FieldIndex field) {
-    return prices_[field] && it.ruling.left[field] && it.differing[field] &&
-           !it.origins.of(field).follows(file_.schema.fields[field], it.row[field]);
-  };
-  const bool may_be_another = (it.changing() & name_).any() &&
-                              (standing >= Standing::kMarked || std::ranges::any_of(fields_, is_passed_over));
-  const FieldSet other = other_terms(it, may_be_another ? terms_ | name_ : terms_);
-  const FieldSet new_terms = other & ~it.ruling.left;
+  const FieldSet other = other_terms(
+      it, standing >= Standing::kMarked || passes_over_news ? terms_ | (name_ & ~it.ruling.left) : terms_);
+  const FieldSet new_terms = (other & ~it.ruling.left) | (passes_over_news ? pending_split(it) : FieldSet());
+  const bool is_vouched = overruled_.contains(Check::kTerms);
   if (standing == Standing::kDormant) {
     const bool has_price = std::ranges::any_of(
         file_.content.fields, [&](FieldIndex field) { return prices_[field] && has_value(it.row[field]); });
-    if (has_price || (new_terms.any() && !overruled_.contains(Check::kTerms))) take_prices(it);
+    if (has_price || (new_terms.any() && !is_vouched)) take_prices(it);
     return;
   }
-  if (other.none() || overruled_.contains(Check::kTerms)) return;
+  if (other.none() && new_terms.none()) return;
   if (const FieldSet kept = kept_prices(it); new_terms.any() && kept.any()) {
     if (overruled_.contains(Check::kStale)) {
-      take_prices(it);
-      it.ruling.takes = true;
-    } else {
+      take_whole(it);
+    } else if (!is_vouched) {
       if (with_old_price_.first.empty())
-        with_old_price_.first = fmt::format("changes {} of {}, but the feed would keep its {}",
+        with_old_price_.first = fmt::format("there is a new {} of {}, but the feed would keep its {}",
                                             first_of(new_terms), in_quotes(it.key), first_of(kept));
       with_old_price_.keys.add(it.key);
     }
   }
-  if (const FieldSet old_terms = other & it.ruling.left; old_terms.any() && (it.changing() & prices_).any()) {
+  const FieldSet old_terms = is_vouched ? FieldSet() : contradicted(it, other & it.ruling.left);
+  if (old_terms.any() && (it.changing() & prices_).any()) {
     if (with_old_terms_.first.empty())
       with_old_terms_.first =
-          fmt::format("changes {} of {}, but the feed would keep another {} than the file has",
+          fmt::format("the file changes {} of {}, but the feed would keep another {} than the file has",
                       first_of(it.changing() & prices_), in_quotes(it.key), first_of(old_terms));
     with_old_terms_.keys.add(it.key);
   }
 }
 
+/// One option answers several kinds, so all are told at once.
 void Rulings::check() const {
-  const auto which = [](const Failures& failures) {
-    return failures.keys.count == 1
-               ? ""
-               : fmt::format(" It is so for {} keys: {}.", failures.keys.count, failures.keys.sample());
+  std::vector<std::string> reasons;
+  const auto tell = [&](const Failures& failures, const std::string& advice) {
+    const LoadSummary::Keys& keys = failures.keys;
+    if (keys.count == 0) return;
+    const std::string which =
+        keys.count == 1 ? "" : fmt::format(" It is so for {} keys: {}.", keys.count, keys.sample());
+    reasons.push_back(fmt::format("{}.{} {}", failures.first, which, advice));
   };
-  if (corrected_.keys.count > 0) {
-    throw LoadRefused(
-        Objection::kMayBeLive,
-        fmt::format(
-            "the file fits no source, and as a correction it would replace the live {} of {}. If a "
-            "source's columns have changed, declare them with `kestrel source draft` and `kestrel source "
-            "apply`. If it is a correction, give {}",
-            corrected_.first, corrected_.keys.sample(), option_against(Check::kStreams)));
-  }
-  if (doubted_.keys.count > 0) {
-    throw LoadRefused(
-        Objection::kMayBeLive,
-        fmt::format(
-            "the file would change {}.{} In the source, give that column `only_when_listing = true` to "
-            "keep such values, `false` to replace them, or `live_prefixes` to keep those of some keys. "
-            "To replace them this once, give {}",
-            doubted_.first, which(doubted_), option_against(Check::kStale)));
-  }
-  if (with_old_price_.keys.count > 0) {
-    throw LoadRefused(
-        Objection::kTornPrice,
-        fmt::format(
-            "the file {}, which may be from before that change.{} To give such keys the file's prices and "
-            "no others, give {}. If the feed's prices already allow for the change, give {}",
-            with_old_price_.first, which(with_old_price_), option_against(Check::kStale),
-            option_against(Check::kTerms)));
-  }
-  if (with_old_terms_.keys.count > 0) {
-    throw LoadRefused(
-        Objection::kTornPrice,
-        fmt::format(
-            "the file {}.{} Mend the one that is wrong. If the file's prices are right beside the feed's "
-            "values, give {}",
-            with_old_terms_.first, which(with_old_terms_), option_against(Check::kTerms)));
-  }
+  const std::string stale = option_against(Check::kStale);
+  const std::string terms = option_against(Check::kTerms);
+  tell(corrected_,
+       "If a source's columns have changed, declare them with `kestrel source draft` and `kestrel source "
+       "apply`. If it is a correction, give " +
+           option_against(Check::kStreams));
+  tell(doubted_,
+       "In the source, give that column `only_when_listing = true` to keep such values, `false` to replace "
+       "them, or `live_prefixes` to keep those of some keys. To replace them this once, give " +
+           stale);
+  tell(with_old_price_,
+       fmt::format("If the feed's prices are from before the change, give {}, and such keys get the file's "
+                   "prices and no others. If they allow for it, give {} in its place",
+                   stale, terms));
+  tell(with_old_terms_,
+       "Mend the one that is wrong. If the file's prices are right beside the feed's values, give " + terms);
+  if (reasons.empty()) return;
+  throw LoadRefused(
+      corrected_.keys.count + doubted_.keys.count > 0 ? Objection::kMayBeLive : Objection::kTornPrice,
+      fmt::to_string(fmt::join(reasons, "\nAlso, ")));
 }
 
 }  // namespace kestrel::loader

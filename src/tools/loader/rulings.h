@@ -46,6 +46,8 @@ class Rulings {
 
   /// A source's file whose columns have changed has a correction's header too.
   [[nodiscard]] bool may_be_of_source() const { return file_.number || file_.content.fields.size() > 1; }
+  /// A correction of one term is meant to mend just that, but a split always changes the price.
+  [[nodiscard]] bool guards_terms() const { return may_be_of_source() || (columns_ & split_).any(); }
   [[nodiscard]] Hold hold_on(const Case& it, FieldIndex field) const;
   void leave_live_values(Case& it, bool joins);
   void guard_correction(const Case& it);
@@ -54,6 +56,11 @@ class Rulings {
   /// The prices and the previous close that the record would keep, and that are not the row's.
   [[nodiscard]] loads::FieldSet kept_prices(const Case& it) const;
   void take_prices(Case& it) const;
+  void take_whole(Case& it) const;
+  /// Whether the row has what the files last said of a value that has been set otherwise since.
+  [[nodiscard]] bool repeats_itself(const Case& it, FieldIndex field) const;
+  [[nodiscard]] loads::FieldSet pending_split(const Case& it) const;
+  [[nodiscard]] loads::FieldSet contradicted(const Case& it, loads::FieldSet kept_terms) const;
   void keep_whole(Case& it, Standing standing);
   [[nodiscard]] std::string first_of(const loads::FieldSet& fields) const;
 
@@ -65,6 +72,7 @@ class Rulings {
   loads::FieldSet prices_;  ///< With the previous close.
   loads::FieldSet price_time_;
   loads::FieldSet terms_;
+  loads::FieldSet units_;
   loads::FieldSet split_;
   loads::FieldSet name_;
   loads::FieldSet columns_;

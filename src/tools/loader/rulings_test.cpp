@@ -22,7 +22,8 @@ struct OneFact : testing::Test {
     return with_drop_mark(schema_from_json(R"({"key": "symbol", "fields": [{"name": "symbol", "type": "text"},
         {"name": "last", "type": "int"}, {"name": "close", "type": "int"}, {"name": "split", "type": "timestamp"},
         {"name": "currency", "type": "text"}, {"name": "size", "type": "int"}, {"name": "isin", "type": "text"},
-        {"name": "name", "type": "text"}, {"name": "at", "type": "timestamp"}],
+        {"name": "name", "type": "text"}, {"name": "at", "type": "timestamp"},
+        {"name": "bid", "type": "decimal", "scale": 1}, {"name": "ask", "type": "decimal", "scale": 1}],
         "valuation": {"price": ["last", "close"], "previous_close": "close", "action_date": "split", "name": "name",
           "currency": "currency", "multiplier": "size", "default_multiplier": 1, "identifiers": ["isin"],
           "price_time": "at"}})"));
@@ -89,6 +90,42 @@ TEST_F(OneFact, TakingOneKeyWholeUndoesNoOthersTick) {
   EXPECT_EQ(prices() + " " + feed.get("B", "last"), "60 59 51");
 }
 
+TEST_F(OneFact, AKeyThatIsTakenWholeKeepsNoOldQuoteThoughOtherTermsAreVouchedFor) {
+  declare("master", "last bid split");
+  feed.commit({{"HSET", "A", "last", "101", "bid", "101.5", "ask", "102.5"}});
+  load("60,59.5,2025-02-24", {Check::kStale, Check::kTerms});
+  EXPECT_EQ(feed.get("A", "last") + " " + feed.get("A", "bid") + feed.get("A", "ask"), "60 59.5");
+}
+
+TEST_F(OneFact, ASplitThatWasAnnouncedEarlierStillNeedsItsPrice) {
+  load("100,98,2025-02-27,GBX,,GB01,Acme");
+  write("last", "101");
+  load("100,98,2025-02-27,GBX,,GB01,Acme");
+  feed.pass_days(2);
+  EXPECT_THAT(refusal_of("60,59,2025-02-27,GBX,,GB01,Acme"), HasSubstr("a new 'split' of 'A'"));
+  load("60,59,2025-02-27,GBX,,GB01,Acme", {Check::kStale});
+  feed.pass_days(2);
+  write("last", "61");
+  load("62,63,2025-02-27,GBX,,GB01,Acme");
+  EXPECT_EQ(prices(), "61 63");
+}
+
+TEST_F(OneFact, AFileThatNeverTellsOfAStreamedSplitSetsOnlyLaterCloses) {
+  declare("master", "close split", ", only_when_listing = false");
+  feed.commit({{"HSET", "A", "last", "60", "close", "59", "split", "2025-02-25"}});
+  EXPECT_THAT(refusal_of("98,"), HasSubstr("another 'split'"));
+  load("61,");
+  EXPECT_EQ(prices(), "60 61");
+  EXPECT_NE(feed.get("A", "split"), "");
+}
+
+TEST_F(OneFact, ARefusalNamesTheKeysOfEachKindThatItsAdviceWouldTake) {
+  feed.load(file(morning) + "B,50,49,,GBX,,GB09,Beta\n");
+  feed.commit({{"HSET", "A", "close", "97"}, {"HSET", "B", "last", "51"}});
+  EXPECT_THAT(refusal_of("100,96,,GBX,,GB01,Acme\nB,52,49,,GBX,,GB09,Gamma"),
+              testing::AllOf(HasSubstr("'close' of 'A'"), HasSubstr("'name' of 'B'")));
+}
+
 TEST_F(OneFact, TermsThatMeanTheSameOrAreVouchedForLeaveThePrice) {
   write("last", "101");
   load("100,98,,GBX,1,,Acme plc");
@@ -132,7 +169,7 @@ TEST_F(OneFact, AReusedTickerLosesTheDeadPrice) {
   declare("master", "close name");
   write("last", "101");
   feed.roll(header + "\n");
-  EXPECT_THAT(refusal_of("120,Newco"), HasSubstr("changes 'name' of 'A'"));
+  EXPECT_THAT(refusal_of("120,Newco"), HasSubstr("a new 'name' of 'A'"));
   feed.pass_days(1);
   load("120,Newco");
   EXPECT_EQ(prices(), " 120");
@@ -203,6 +240,7 @@ TEST_F(OneFact, AFileWhoseColumnsHaveChangedUndoesNoTick) {
 
 TEST_F(OneFact, NorPutsNewTermsBesideAnOldPrice) {
   EXPECT_EQ(objection_to([&] { feed.load("symbol,name,currency\nA,Acme,GBP\n"); }), Objection::kTornPrice);
+  EXPECT_EQ(objection_to([&] { feed.load("symbol,split\nA,2025-02-24\n"); }), Objection::kTornPrice);
   feed.load("symbol,currency\nA,GBP\n");
   EXPECT_EQ(prices() + feed.get("A", "currency"), "100 98GBP");
 }
