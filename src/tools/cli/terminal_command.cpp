@@ -86,6 +86,32 @@ class Addresses {
   std::set<std::string> taken_;
 };
 
+/// Keeps the daemon's address where programs look for it.
+struct Announcer {
+  const config::TerminalConfig& settings;
+  os::Descriptor announcement;
+  os::Descriptor service;
+  bool warned = false;
+
+  void to_users(const config::HostPort& taken) {
+    try {
+      service = announce_service(settings, taken);
+    } catch (const std::system_error& error) {
+      spdlog::warn("Other users' saves for sheets will need --daemon: {}", error.what());
+    }
+  }
+
+  void to_all(const config::HostPort& taken) {
+    if (service.get() < 0 && !warned) to_users(taken);
+    try {
+      announcement = announce_daemon(settings, taken);
+    } catch (const std::system_error& error) {  // A full disk must not keep a terminal from starting.
+      if (!std::exchange(warned, true))
+        spdlog::warn("The address is not in the state folder: {}", error.what());
+    }
+  }
+};
+
 struct RunTerminal {
   TerminalFlags terminal_flags;
   std::string listen = "127.0.0.1:7800";
@@ -143,25 +169,9 @@ struct RunTerminal {
     FileReception files(receiver, valuation::own_layout_folder());
     if (access.tokens) follow_channels(*access.tokens, *terminal, settings);
     access.secret_file = local_access.secret_file = settings.state_folder / "page.key";
-    os::Descriptor announcement;
-    bool warned = false;
-    os::Descriptor service;
-    const auto announce_to_users = [&](const config::HostPort& taken) {
-      try {
-        service = announce_service(settings, taken);
-      } catch (const std::system_error& error) {
-        spdlog::warn("Other users' saves for sheets will need --daemon: {}", error.what());
-      }
-    };
-    const auto announce = [&](const config::HostPort& taken) {
-      if (service.get() < 0 && !warned) announce_to_users(taken);
-      try {
-        announcement = announce_daemon(settings, taken);
-      } catch (const std::system_error& error) {  // A full disk must not keep a terminal from starting.
-        if (!std::exchange(warned, true))
-          spdlog::warn("The address is not in the state folder: {}", error.what());
-      }
-    };
+    Announcer announcer{settings};
+    const http::OnListening announce = std::bind_front(&Announcer::to_all, &announcer);
+    const http::OnListening announce_to_users = std::bind_front(&Announcer::to_users, &announcer);
     const http::LayoutFolders layouts{valuation::firm_layout_folder(terminal_flags.config),
                                       valuation::own_layout_folder(), settings.state_folder / "layouts",
                                       geteuid()};
