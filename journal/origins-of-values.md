@@ -44,7 +44,8 @@ A model tester then found five holes in this rule, each of which is now a test. 
 A correction could bring a date alone. A key that was taken whole kept its streamed bid. With both options `terms` won, and tore the split for which `stale` was given.
 And a refusal told only of its first kind, though its advice also took the keys of another.
 
-The servers apply the loader's rule again at the commit, so they would have kept the very prices that the operator had overruled. `TAKE` names those keys.
+The servers apply the loader's rule again at the commit, so they would have kept the very prices that the operator had overruled. `TAKE` names those values.
+It first named whole keys, and a model tester lost 190 of 300 first ticks to a load that was only to take their closes.
 A tick that comes between the comparison and the commit stays, as if it had come just after the load.
 
 ## A feed that is older than its record

@@ -1,5 +1,7 @@
 #include "server/loads/live_values.h"
 
+#include <set>
+
 #include "base/record/text.h"
 #include "server/loads/turns.h"
 
@@ -12,7 +14,15 @@ LiveValues::LiveValues(const Batch& batch, const Schema& schema, const Streams& 
   for (const SourceClaim& claim : batch.claims) {
     if (claim.kind != SourceClaim::Kind::kKeep) continue;
     keeps_.resize(fields);
-    taken_.insert(claim.keys.begin(), claim.keys.end());
+    if (!claim.keys.empty()) {
+      FieldSet taken;
+      for (const SeriesId field : claim.adopted) {
+        if (field >= fields) throw InputError("TAKE names a field that the feed lacks");
+        taken.set(field);
+      }
+      for (const std::string& key : claim.keys) taken_[key] |= taken;
+      continue;
+    }
     for (std::size_t at = 0; at + 1 < claim.adopted.size(); at += 2) {
       if (std::max(claim.adopted[at], claim.adopted[at + 1]) >= fields)
         throw InputError("KEEP names a field that the feed lacks");
@@ -50,6 +60,7 @@ LiveValues::Liveness LiveValues::liveness_of(std::string_view key, const KeyOrig
                                              FieldIndex field) const {
   Liveness liveness = Liveness::kNone;
   if (field == kKeyField || field >= keeps_.size()) return liveness;
+  if (const auto taken = taken_.find(key); taken != taken_.end() && taken->second[field]) return liveness;
   const auto has_key = [&](std::size_t stream) { return scopes_[stream].has_key(key); };
   for (const auto& [prefix, writers] : keeps_[field]) {
     const FieldIndex streamed = writers.first;
@@ -62,7 +73,7 @@ LiveValues::Liveness LiveValues::liveness_of(std::string_view key, const KeyOrig
 }
 
 bool LiveValues::may_keep(const CommandView& command) const {
-  if (keeps_.empty() || command.kind != Command::Kind::kSet || taken_.contains(command.key)) return false;
+  if (keeps_.empty() || command.kind != Command::Kind::kSet) return false;
   const KeyOrigins origins = origins_.of(command.key);
   bool keeps = false;
   command.for_each_field([&](FieldIndex field, ValueView /*value*/) {

@@ -2,8 +2,6 @@
 // begun to write a value since, so the same rule is applied again at the commit.
 #pragma once
 
-#include <set>
-
 #include "base/record/batch.h"
 #include "base/record/schema.h"
 #include "base/record/write_scope.h"
@@ -44,9 +42,9 @@ class LiveValues {
   const Batch& batch_;
   const WrittenKeys& keys_;
   const OriginDraft& origins_;
-  std::set<std::string_view> taken_;                     ///< The keys of which the batch keeps nothing.
-  std::vector<std::vector<Keep>> keeps_;                 ///< By field. Empty if the batch claims none.
-  std::vector<WriteScope> scopes_;                       ///< Of the streams.
+  std::map<std::string_view, FieldSet> taken_;  ///< The values that the batch sets though they be live.
+  std::vector<std::vector<Keep>> keeps_;        ///< By field. Empty if the batch claims none.
+  std::vector<WriteScope> scopes_;              ///< Of the streams.
   std::map<Writers, std::vector<std::size_t>> streams_;  ///< Those of each field that a claim asks about.
 };
 

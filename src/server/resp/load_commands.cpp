@@ -134,16 +134,23 @@ SourceClaim parse_keep(const Schema& schema, Words words) {
   return claim;
 }
 
-/// The words are the keys that the batch's KEEP commands pass over.
-SourceClaim parse_take(Words words) {
-  expect_words(words, 3, SIZE_MAX);
-  std::ranges::for_each(words.subspan(2), check_key);
-  return {.kind = SourceClaim::Kind::kKeep, .keys = {words.begin() + 2, words.end()}};
+/// The words are a count, that many fields, and the keys in which the batch's KEEP commands pass them over.
+SourceClaim parse_take(const Schema& schema, Words words) {
+  expect_words(words, 5, SIZE_MAX);
+  const std::uint64_t count = parse_count(words[2], "the count of fields");
+  if (count == 0 || count > std::min<std::size_t>(words.size() - 4, kMaxFields)) refuse_arity("kestrel.load");
+  const Words keys = words.subspan(3 + count);
+  std::ranges::for_each(keys, check_key);
+  SourceClaim claim{.kind = SourceClaim::Kind::kKeep, .keys = {keys.begin(), keys.end()}};
+  for (const std::string_view name : words.subspan(3, count))
+    claim.adopted.push_back(field_named(schema, name));
+  return claim;
 }
 
 SourceClaim parse_claim(const Schema& schema, SourceClaim::Kind kind, Words words) {
   using enum SourceClaim::Kind;
-  if (kind == kKeep) return is_named(words[1], "take") ? parse_take(words) : parse_keep(schema, words);
+  if (kind == kKeep)
+    return is_named(words[1], "take") ? parse_take(schema, words) : parse_keep(schema, words);
   SourceClaim claim{.kind = kind};
   if (kind == kUpdatesOnly) {
     expect_words(words, 2, 2);

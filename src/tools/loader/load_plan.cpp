@@ -23,7 +23,6 @@ constexpr std::size_t kMostClaimsInBatch = resp::kMaxLoadCommands / 4;
 
 std::string_view verb_of(SourceClaim::Kind kind) {
   if (kind == SourceClaim::Kind::kList) return "LIST";
-  if (kind == SourceClaim::Kind::kKeep) return "TAKE";
   if (kind == SourceClaim::Kind::kShare) return "SHARE";
   if (kind == SourceClaim::Kind::kImport) return "IMPORT";
   if (kind == SourceClaim::Kind::kDoubt) return "DOUBT";
@@ -90,13 +89,23 @@ void BatchText::add_step(std::size_t step) {
   }
   ++commands_;
   writes_ = true;
-  if (write.ruling.takes) claim(SourceClaim::Kind::kKeep, "", file_.records.key(write.index));
+  if (write.ruling.taken.any()) take(write.ruling.taken, file_.records.key(write.index));
   if (write.lists) claim(plan_.listing, plan_.source, file_.records.key(write.index));
 }
 
 void BatchText::claim(SourceClaim::Kind kind, std::string_view source, std::string_view key,
                       SeriesId leaves) {
   claims_[{kind, source, leaves}].push_back(key);
+  ++claimed_keys_;
+  claimed_bytes_ += key.size();
+}
+
+void BatchText::take(const loads::FieldSet& fields, std::string_view key) {
+  std::vector<std::string_view> names;
+  for (std::size_t field = 0; field < schema_.fields.size(); ++field) {
+    if (fields[field]) names.emplace_back(schema_.fields[field].name);
+  }
+  takes_[names].push_back(key);
   ++claimed_keys_;
   claimed_bytes_ += key.size();
 }
@@ -129,26 +138,37 @@ void BatchText::add_keeps() {
 
 bool BatchText::has_room(std::size_t bytes) const {
   return text_.size() + claimed_bytes_ < bytes && claimed_keys_ + kMostClaimsOfStep <= resp::kMaxLedgerKeys &&
-         claims_.size() < kMostClaimsInBatch;
+         claims_.size() + takes_.size() < kMostClaimsInBatch;
+}
+
+void BatchText::add_for_keys(const std::vector<std::string_view>& heading,
+                             std::span<const std::string_view> keys) {
+  // A command of this many keys is well within a request's limits.
+  constexpr std::size_t kKeysInCommand = 4096;
+  for (std::size_t start = 0; start < keys.size(); start += kKeysInCommand) {
+    std::vector<std::string_view> words = heading;
+    std::ranges::copy(keys.subspan(start, std::min(kKeysInCommand, keys.size() - start)),
+                      std::back_inserter(words));
+    add_command(request_of(words));
+  }
 }
 
 std::pair<std::string, std::size_t> BatchText::finish() && {
-  // A command of this many keys is well within a request's limits.
-  constexpr std::size_t kKeysInCommand = 4096;
   if (plan_.confirms_values || (writes_ && plan_.source.empty()))
     add_command(request_of({"KESTREL.LOAD", "UPDATES"}));
   if (writes_) add_keeps();
   for (const auto& [heading, keys] : claims_) {
     const auto& [kind, source, leaves] = heading;
     const std::string series = std::to_string(leaves);
-    for (std::size_t start = 0; start < keys.size(); start += kKeysInCommand) {
-      std::vector<std::string_view> words{"KESTREL.LOAD", verb_of(kind), source};
-      if (kind == SourceClaim::Kind::kKeep) words.pop_back();
-      if (leaves != 0) words = {"KESTREL.LOAD", "ADOPT", source, series};
-      std::ranges::copy(std::span(keys).subspan(start, std::min(kKeysInCommand, keys.size() - start)),
-                        std::back_inserter(words));
-      add_command(request_of(words));
-    }
+    std::vector<std::string_view> words{"KESTREL.LOAD", verb_of(kind), source};
+    if (leaves != 0) words = {"KESTREL.LOAD", "ADOPT", source, series};
+    add_for_keys(words, keys);
+  }
+  for (const auto& [fields, keys] : takes_) {
+    const std::string count = std::to_string(fields.size());
+    std::vector<std::string_view> words{"KESTREL.LOAD", "TAKE", count};
+    std::ranges::copy(fields, std::back_inserter(words));
+    add_for_keys(words, keys);
   }
   return {std::move(text_), commands_};
 }

@@ -82,7 +82,7 @@ struct Ruling {
   loads::FieldSet left;     ///< The fields that keep the feed's values.
   loads::FieldSet shown;    ///< Those of them that are sent even so, for the servers to note and leave.
   loads::FieldSet cleared;  ///< Those that have no column, and lose their values.
-  bool takes = false;       ///< It replaces values that the servers would keep.
+  loads::FieldSet taken;    ///< Those that it replaces though the servers would keep them.
   bool settles = false;     ///< It is sent even if it changes nothing, so that the file's values are known.
 };
 
@@ -153,7 +153,10 @@ class BatchText {
 
  private:
   void claim(SourceClaim::Kind kind, std::string_view source, std::string_view key, SeriesId leaves = 0);
+  void take(const loads::FieldSet& fields, std::string_view key);
   void add_keeps();
+  /// Adds as many commands as the keys need, each of these words and some of the keys.
+  void add_for_keys(const std::vector<std::string_view>& heading, std::span<const std::string_view> keys);
 
   const Schema& schema_;
   const importer::FileRecords& file_;
@@ -161,6 +164,7 @@ class BatchText {
   std::string text_;
   std::size_t commands_ = 0;
   std::map<std::tuple<SourceClaim::Kind, std::string_view, SeriesId>, std::vector<std::string_view>> claims_;
+  std::map<std::vector<std::string_view>, std::vector<std::string_view>> takes_;  ///< Keys, by their fields.
   std::size_t claimed_keys_ = 0;
   std::size_t claimed_bytes_ = 0;
   bool writes_ = false;

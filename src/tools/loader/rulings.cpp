@@ -74,8 +74,9 @@ Ruling Rulings::rule(std::size_t index, const Row& live, Standing standing) {
   if (!file_.number) guard_correction(it);
   if (file_.lists() && standing != Standing::kDormant) leave_live_values(it, standing == Standing::kJoining);
   if (guards_terms()) keep_whole(it, standing);
+  if (it.overrides) it.ruling.taken = taken_by(it);
   // A value is shown only where the servers are sure to leave it, and not to refuse its key.
-  const bool may_show = !it.ruling.takes && standing == Standing::kListed && feed_.may_roll(key);
+  const bool may_show = standing == Standing::kListed && feed_.may_roll(key);
   it.ruling.shown &= may_show ? it.ruling.left : FieldSet();
   for (std::size_t at = 0; at < columns; ++at) {
     LoadSummary::FieldChanges& counts = summary_.fields[at];
@@ -110,11 +111,11 @@ void Rulings::leave_live_values(Case& it, bool joins) {
     const Hold hold = hold_on(it, field);
     if (hold.kind == Hold::Kind::kNone) {
       // The servers would keep a time that a stream has written.
-      it.ruling.takes = it.ruling.takes || (it.differing[field] && !live_fields_.dated_by(field).empty() &&
-                                            live_fields_.may_be_streamed(it.key, it.origins, field));
+      it.overrides = it.overrides || (it.differing[field] && !live_fields_.dated_by(field).empty() &&
+                                      live_fields_.may_be_streamed(it.key, it.origins, field));
     } else if (overruled_.contains(Check::kStreams) ||
                (hold.kind == Hold::Kind::kDoubt && overruled_.contains(Check::kStale))) {
-      it.ruling.takes = it.ruling.takes || !overruled_.contains(Check::kStreams);
+      it.overrides = it.overrides || !overruled_.contains(Check::kStreams);
       it.ruling.settles = it.ruling.settles || (!feed_.state.streams.keys.is_full() &&
                                                 live_fields_.may_be_streamed(it.key, it.origins, field));
     } else {
@@ -184,7 +185,7 @@ void Rulings::take_prices(Case& it) const {
 /// A valuation may name any decimal as its price, such as a bid.
 void Rulings::take_whole(Case& it) const {
   take_prices(it);
-  it.ruling.takes = true;
+  it.overrides = true;
   for (std::size_t at = 0; at < file_.schema.fields.size(); ++at) {
     const auto field = static_cast<FieldIndex>(at);
     if (file_.schema.fields[field].type != FieldType::kDecimal || terms_[field]) continue;
@@ -192,6 +193,18 @@ void Rulings::take_whole(Case& it) const {
     if (!columns_[field] && live_fields_.may_be_streamed(it.key, it.origins, field))
       it.ruling.cleared.set(field);
   }
+}
+
+FieldSet Rulings::taken_by(const Case& it) const {
+  const auto is_streamed = [&](FieldIndex field) {
+    return live_fields_.may_be_streamed(it.key, it.origins, field);
+  };
+  FieldSet taken;
+  for (const FieldIndex field : fields_) {
+    taken[field] = is_streamed(field) || std::ranges::any_of(live_fields_.dated_by(field), is_streamed) ||
+                   hold_on(it, field).kind == Hold::Kind::kLive;
+  }
+  return taken & ((columns_ & ~it.ruling.left) | it.ruling.cleared);
 }
 
 bool Rulings::repeats_itself(const Case& it, FieldIndex field) const {

@@ -35,6 +35,7 @@ class Rulings {
     loads::KeyOrigins origins;
     loads::FieldSet differing;  ///< Among the file's fields.
     Ruling ruling;
+    bool overrides = false;  ///< Some value that it sets may be one that the servers would keep.
 
     [[nodiscard]] loads::FieldSet changing() const { return differing & ~ruling.left; }
   };
@@ -57,6 +58,8 @@ class Rulings {
   [[nodiscard]] loads::FieldSet kept_prices(const Case& it) const;
   void take_prices(Case& it) const;
   void take_whole(Case& it) const;
+  /// Only values that are held already, so that a first tick under the load still stays.
+  [[nodiscard]] loads::FieldSet taken_by(const Case& it) const;
   /// Whether the row has what the files last said of a value that has been set otherwise since.
   [[nodiscard]] bool repeats_itself(const Case& it, FieldIndex field) const;
   [[nodiscard]] loads::FieldSet pending_split(const Case& it) const;

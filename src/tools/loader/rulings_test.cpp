@@ -126,6 +126,16 @@ TEST_F(OneFact, ARefusalNamesTheKeysOfEachKindThatItsAdviceWouldTake) {
               testing::AllOf(HasSubstr("'close' of 'A'"), HasSubstr("'name' of 'B'")));
 }
 
+TEST_F(OneFact, TakingADoubtedCloseUndoesNoFirstTickUnderTheLoad) {
+  write("close", "97");
+  const auto under_way = feed.prepare(file("102,96,,GBX,,GB01,Acme"), "", {.overruled = {Check::kStale}});
+  write("last", "101");
+  feed.send(under_way.plan, under_way.file.content);
+  EXPECT_EQ(prices(), "101 96");
+  EXPECT_THROW(feed.commit({{"KESTREL.LOAD", "TAKE", "2", "last", "close"}}), InputError);
+  EXPECT_THROW(feed.commit({{"KESTREL.LOAD", "TAKE", "1", "nothing", "A"}}), InputError);
+}
+
 TEST_F(OneFact, TermsThatMeanTheSameOrAreVouchedForLeaveThePrice) {
   write("last", "101");
   load("100,98,,GBX,1,,Acme plc");
