@@ -42,7 +42,7 @@ def test_a_file_leaves_the_prices_that_an_heir_has_yet_to_write(make_feed, tmp_p
     for name in "quotes", "shares", "later":
         publisher(feed, "add", name)
     client(feed, feed.servers[0], "quotes").hset("EQ:A", "last", "11.00")
-    (tmp_path / "noon.csv").write_text(NOON)
+    (tmp_path / "noon.csv").write_text(NOON.replace("10.00,Alpha plc", "10.50,Alpha"))
     for old, heir in ("quotes", "shares"), ("shares", "later"):
         publisher(feed, "set", old, "--key-prefixes", "FX:", "--heirs", heir)
         kestrel("load", tmp_path / "noon.csv", "--config", feed.servers[0].config, "--publisher", "reference")
