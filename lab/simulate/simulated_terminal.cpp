@@ -115,6 +115,7 @@ void SimulatedTerminal::restart(Disk disk, Time now) {
   writing_.reset();
   wall_step_ = {};
   reads_.clear();
+  searching_.clear();
   booted_ = Instant(dice_.span(5s, 1000h)) - drifted(now);
   core_ = std::make_unique<core::TerminalCore>(settings_, written_.back(), local(now), wall(now));
   auditor_.started(written_.back(), saved_hearing_);
