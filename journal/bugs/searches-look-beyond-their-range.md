@@ -17,3 +17,6 @@ Dropping such keys and sifting again was the first idea. A search whose candidat
 **Cost.** Beyond the cache, a watch that runs through its spare keys waits for pages of keys again. A search whose first condition nearly every record meets took over 130 s in a cache of 1 MB, where it used to be refused.
 
 **Test.** `SearchFarBeyondTheCache.OfASmallPrefixEndsThoughEveryOtherPriceKeepsChanging`, `SearchOfClosedPages.AnswersASnapshotUnderAnotherPrefix` and `Search.HoldsFewOfTheMatchesBeyondItsLimitAndFindsThemWhenTheyAreDue`.
+
+**Still open.** That tester's script still gets 6 aborts of 6 when a page under the prefix splits just after deletes elsewhere. Probably both change ranges in one version, which was not traced.
+The ring notes only each page's new range. With the old one too, the sieve could tell exactly which pages had its keys.
