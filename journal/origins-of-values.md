@@ -58,6 +58,16 @@ Keeping all such prices would freeze the keys that only files set. So the doubt 
 A tick of a known value costs the same one lookup. A value's first write, and its first after each load that set it, reads the old record and logs about 7 bytes more for each field of the rules.
 Loads note at most 65,536 keys, so that they cannot fill the record alone.
 
+One server and its client shared three cores, with 120,000 keys in batches of 20,000. Each release ran three times, by turns:
+
+| Seconds | 0.7.0 | Now |
+|---|---|---|
+| A first tick of each key | 0.37, 0.37, 0.39 | 0.64, 0.53, 0.58 |
+| A second | 0.22, 0.25, 0.26 | 0.24, 0.20, 0.26 |
+| A roll with new prices for four fifths of them, which stay | 0.98, 0.99, 0.95 | 1.81, 1.98, 2.05 |
+
+The roll is slower since it now sends those prices to be noted.
+
 ## What remains
 
 - A price that was written once, by a publisher that is not occasional, outlasts the first new file. A field outside the rules stays until `--overrule streams`.
