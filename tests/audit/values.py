@@ -8,6 +8,8 @@ FIELDS = ["bid", "multiplier", "sequence", "exchange_time", "open_interest", "na
 PRICE_FIELDS = FIELDS[:2]
 NO_VALUE = 0
 GARBLED = -1
+# A feed refuses a time in 1970, so a timestamp counts from this, in 2001.
+FIRST_TIME_NS = 10**18
 # Gives the numbers that stand in the record for a key's values of some fields.
 Naming = Callable[[str, Sequence[str], Sequence[object]], list[int]]
 
@@ -54,6 +56,8 @@ def spell(key: str, field: str, tag: int) -> str:
     number = tag * 1000 + zlib.crc32(f"{key} {field}".encode()) % 1000
     if field == "bid":
         return f"{number // 10000}.{number % 10000:04}"
+    if field == "exchange_time":
+        return str(FIRST_TIME_NS + number)
     return f"é,{number}" if field == "name" else str(number)
 
 
@@ -62,7 +66,7 @@ def tag_of(key: str, field: str, value: object) -> int:
     if value is None:
         return NO_VALUE
     text = format(value, "f") if isinstance(value, Decimal) else str(value)
-    tag = int("0" + "".join(letter for letter in text if letter in string.digits)) // 1000
+    tag = int("0" + "".join(letter for letter in text if letter in string.digits)) % FIRST_TIME_NS // 1000
     return tag if tag > 0 and spell(key, field, tag) == text else GARBLED
 
 
