@@ -42,6 +42,9 @@ a report that they lack. A packet that is sent again can be over 256 places late
 A share of loss can still make a relay fail, since pages must get through too, but it vouches for nothing. Gone are the weights of sums and seals, the sizes that pass a filter,
 the memory of fades, the reach and speed of repair in versions, and the 32 reports that a start would send again.
 
+At first the answers of the start before the latest were ignored. Seed 1195 of the property test brought one from a still earlier start, which made the present one the ignored one for good.
+Starts now have no order.
+
 A pause of the sender first counted as a loss at every destination, so each slow commit caused a replay. The queue now says when it has dropped a report.
 
 ## What it costs
@@ -62,5 +65,6 @@ batches of five records, from three servers on loopback at 4 Mbit/s. The two pro
 
 ## What it leaves
 
+A terminal that cannot use repair waits only 500 ms at a hole, and the replay is promised after 1.1 s. A packet that is sent again can arrive in between.
 Pages are not owed. One that is lost on the way to a relay during a sweep is left to its sums, unless reports were lost for long enough to need a replay.
 A relay could vouch for another sender's packet with the same tag, channel, flow and number, if both passed it within half a second.

@@ -124,6 +124,9 @@ void Deliveries::advance(Row& row, const Evidence::Stretch& stretch, ChannelInde
     row.lost_until.reset();
     return;
   }
+  // They would ignore a replay as well.
+  if (stretch.came_too_late > std::exchange(row.came_too_late, stretch.came_too_late))
+    skipped_[channel] = std::max(skipped_[channel], heard_[channel].heard);
   const bool has_lost_more = !row.lost_until || stretch.lost_until > *row.lost_until;
   row.lost_until = std::max(row.lost_until.value_or(Instant()), stretch.lost_until);
   if (has_lost_more && (!row.gap || stretch.lost_until >= row.gap->until))

@@ -40,6 +40,7 @@ struct Evidence {
     bool flows = false;         ///< It has carried some of that air, so a replay would reach it.
     bool is_behind = false;     ///< It seems to have missed some of the rest.
     bool is_witnessed = false;  ///< A terminal there has read that version, whatever was lost.
+    Instant came_too_late{};    ///< When a report last came after terminals may have stopped waiting.
   };
 
   ByChannel<Stretch> channels;
@@ -103,6 +104,7 @@ class Deliveries {
 
     Version vouched = 0;
     std::optional<Instant> lost_until;  ///< As its evidence last had it.
+    Instant came_too_late;              ///< Likewise.
     std::optional<Gap> gap;
     bool takes_replays = true;
   };

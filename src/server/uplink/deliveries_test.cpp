@@ -124,6 +124,15 @@ TEST_F(TwoDestinations, NorIsOneWhoseReportsAreNoLongerKept) {
   EXPECT_TRUE(deliveries.beyond_replay(7));
 }
 
+TEST_F(TwoDestinations, NorIsAReportThatCameAfterTerminalsHadStoppedWaiting) {
+  deliveries.applied(entry_with_receipt(++newest));
+  deliveries.heard(7, {{{.heard = newest}}});
+  second.came_too_late = now;
+  review();
+  EXPECT_EQ(run_to(1020, true), 1010);
+  EXPECT_EQ(deliveries.beyond_replay(7).value()[0].given_up, 1011);
+}
+
 TEST_F(TwoDestinations, ASuccessorKnowsOfAnOutageByWhatWasDelivered) {
   run_to(2000, false);
   deliveries.merge(7, {1990});

@@ -7,6 +7,7 @@
 #include "base/record/assert.h"
 #include "base/record/keys_channel.h"
 #include "base/record/limits.h"
+#include "format/repair/replay_wait.h"
 #include "format/wire/packet.h"
 
 namespace kestrel::uplink {
@@ -73,8 +74,7 @@ void OwedAir::expire(Instant now) {
 }
 
 bool OwedAir::is_news(const wire::RelayAnswer& answer) {
-  if (answer.start == earlier_start_ || (answer.start == start_ && answer.serial <= serial_)) return false;
-  if (serial_ && answer.start != start_) earlier_start_ = start_;
+  if (answer.start == start_ && answer.serial <= serial_) return false;
   start_ = answer.start;
   serial_ = answer.serial;
   return true;
@@ -106,6 +106,10 @@ Parcels OwedAir::answered(const wire::RelayAnswer& answer, Instant now) {
       released.push_back(each.parcel);
     if (came) continue;
     note_owed(each);
+    if (each.is_of_reports() && each.time < channels_[each.channel].seal_named) {
+      each.overtaken = each.overtaken.value_or(now);
+      each.overtaken_for = now - *each.overtaken;
+    }
     if (is_passed && is_overdue(each.time, now)) count(each, false);
   }
   std::erase_if(sent_, is_named);
@@ -121,6 +125,9 @@ void OwedAir::note_named(Sent& packet, Instant now) {
   named_bytes_ += packet.parcel->datagram.size();
   unnamed_since_.reset();
   if (!packet.sent_again) round_trip_ = std::max(round_trip_, now - packet.time);
+  // Terminals wait for repair at a hole, but not on a way that reorders its windows this much.
+  if (!packet.sent_again && packet.overtaken_for > repair::kWaitForLateReport)
+    channels_[packet.channel].came_too_late = now;
   named_place_ = std::max(named_place_, packet.place);
   named_time_ = std::max(named_time_, packet.time);
   if (packet.kind == Kind::kKeys) keys_.named(packet.channel, packet.time);
@@ -177,7 +184,8 @@ Evidence::Stretch OwedAir::vouch(ChannelIndex channel, const HeardVersions& hear
   return {.lost_until = lost_until(channel),
           .through = heard.by(vouched_until(channel))[channel],
           .flows = channels_[channel].seal_named > lost_until(channel),
-          .is_behind = is_behind(channel, now)};
+          .is_behind = is_behind(channel, now),
+          .came_too_late = channels_[channel].came_too_late};
 }
 
 bool OwedAir::is_held_up(Instant now) const {

@@ -39,7 +39,8 @@ class OwedAir {
 
   /// This relay's word counts towards the parcel's release only if it `is_awaited`.
   void sent(std::shared_ptr<Parcel> parcel, bool is_awaited, Instant now);
-  /// Says whether an answer is later than all that came before it. No other may be believed.
+  /// Says whether an answer may be later than the last. Starts have no order, so one from before a restart
+  /// stands until the next comes. What it names was repeated all the same.
   bool is_news(const wire::RelayAnswer& answer);
   /// Gives what that releases, in the order of its sending.
   Parcels answered(const wire::RelayAnswer& answer, Instant now);
@@ -78,6 +79,8 @@ class OwedAir {
     std::uint64_t place = 0;  ///< In the order of sending.
     Instant time;
     std::optional<Instant> sent_again;
+    std::optional<Instant> overtaken;  ///< When an answer first lacked it, and named a later seal.
+    Duration overtaken_for{};          ///< Until the last such answer.
     Kind kind = Kind::kBulk;
     ChannelIndex channel = kRestChannel;
     bool is_awaited = false;
@@ -90,6 +93,7 @@ class OwedAir {
     Instant lost;
     Instant seal_lost;
     Instant seal_named;
+    Instant came_too_late;
   };
   /// The packets whose fate was learnt within one span.
   struct Tally {
@@ -115,7 +119,6 @@ class OwedAir {
   RelayedKeys keys_;
 
   std::uint64_t start_ = 0;
-  std::optional<std::uint64_t> earlier_start_;
   std::optional<std::uint64_t> serial_;
   Instant last_answer_;
 

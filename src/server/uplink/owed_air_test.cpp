@@ -96,6 +96,17 @@ TEST_F(AirForARelay, IsSentAgainOnlyWhileATerminalCouldUseIt) {
   }
 }
 
+TEST_F(AirForARelay, ComesTooLateIfItIsOvertakenByMoreThanATerminalWaits) {
+  for (const Duration delay : {400ms, 600ms}) {
+    drop(Flow::kReportRows);
+    const std::shared_ptr<Parcel> row = send(Flow::kReportRows);
+    for (const Instant end = now + delay; now < end; answer()) send(Flow::kSeals);
+    repeated.insert(row->name);
+    answer();
+    EXPECT_EQ(owed.vouch(0, {}, now).came_too_late == now, delay == 600ms);
+  }
+}
+
 TEST_F(AirForARelay, IsNotSentAgainToOneThatIsDown) {
   passes = [](Flow, ChannelIndex) { return false; };
   air_for(500ms);
@@ -199,8 +210,8 @@ TEST(RelayAnswer, IsNewsOnlyIfItIsLaterThanTheLast) {
   EXPECT_TRUE(owed.is_news({.start = 5, .serial = 9}));
   EXPECT_FALSE(owed.is_news({.start = 5, .serial = 9}) || owed.is_news({.start = 5, .serial = 8}));
   EXPECT_TRUE(owed.is_news({.start = 2, .serial = 1}));
-  EXPECT_FALSE(owed.is_news({.start = 5, .serial = 10})) << "it is from before the restart";
-  EXPECT_TRUE(owed.is_news({.start = 2, .serial = 2}));
+  owed.is_news({.start = 1, .serial = 7});
+  EXPECT_TRUE(owed.is_news({.start = 2, .serial = 2})) << "a late answer from before must not silence it";
 }
 
 TEST(RelayAnswer, IsReadAsItWasWrittenAndIsNoneIfCutShort) {
