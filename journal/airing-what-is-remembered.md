@@ -21,7 +21,19 @@ Sound disks lose nothing by it. A version that was told has committed, so any ma
 
 ## Cost
 
-Each version takes one more round trip to the nearest majority. The air now also stops if a majority's etcd members run while their servers hang.
+The first build took one more round trip for each version, so three where the broadcaster was not etcd's leader. A model tester showed that terminals then went stale after every version with sites 220 ms apart.
+So where `round_trip_ms` is set, the others are also asked while the version commits, and answer once they have applied it. etcd's leader has done so before the broadcaster hears of the commit.
+That doubles the calls, which is why near servers do without it. The rejected option of that name thus came back, as a short cut beside the chosen one.
+
+| Three sites, 240 ms apart, on a busy machine | A commit | Notices other than answers, in 20 s |
+|---|---|---|
+| 0.7.0, not at etcd's leader, two runs | 0.51 s | 2 and 4 |
+| Told only after the commit, two runs | 0.77 s | 27 and 26 |
+| Also asked ahead, one run at each server | 0.49 s each | 0, 0 and 1 |
+
+A broadcaster that is etcd's leader still takes two round trips where it took one, and five servers may take two and a half. The cost on a local network, and to the highest rate between sites, was not measured.
+
+The air now also stops if a majority's etcd members run while their servers hang.
 
 ## What is left
 

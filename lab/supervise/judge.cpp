@@ -8,7 +8,7 @@ std::optional<Stop> stop_named_by(const Machine& machine) {
     return machine.core && machine.core->status().description.find(words) != std::string::npos;
   };
   if (says("no server has a log")) return Stop::kNoLog;
-  if (says("have lost their logs")) return Stop::kLostLogs;
+  if (says("have lost their logs") || says("can remember later")) return Stop::kLostLogs;
   if (says("two histories")) return Stop::kTwoHistories;
   return says("is an old copy") ? std::optional(Stop::kUnprovenDisk) : std::nullopt;
 }

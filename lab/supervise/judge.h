@@ -8,7 +8,7 @@ namespace kestrel::lab::supervise {
 /// A status that asks for an operator.
 enum class Stop : std::uint8_t {
   kNoLog,         ///< "no server has a log"
-  kLostLogs,      ///< "have lost their logs"
+  kLostLogs,      ///< "have lost their logs", or "can remember later updates"
   kTwoHistories,  ///< "two histories"
   kUnprovenDisk   ///< "if the disk of a is an old copy"
 };

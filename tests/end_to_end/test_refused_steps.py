@@ -1,13 +1,14 @@
 """A restore, a reunion or a move that cannot be carried through leaves the feed as it was."""
 
 import shutil
+import signal
 
 import pytest
 
 from harness import kestrel, wait_until
 from rig.feed import Server
 from rig.programs import run
-from test_old_disks import log_of, write_when_able
+from test_old_disks import copy, log_of, write_when_able
 from test_server_changes import await_end, place
 from test_two_sites import start, survive
 
@@ -105,3 +106,47 @@ def test_bundles_take_their_places_though_all_the_other_servers_have_moved(make_
     first.lose_power()
     feed.servers[feed.servers.index(first)] = Server(offline)
     assert feed.start().redis().hget("K0001", "bid") == "1.00"
+
+
+def gone_on_alone(make_feed, quiet_disk, sites):
+    feed = make_feed("--sites", ",".join(sites), servers=len(sites), place=quiet_disk)
+    lost, left = feed.servers[: sites.count("A")], feed.servers[sites.count("A") :]
+    kestrel("backup", "--config", left[0].config, feed.folder / "backup")
+    for server in lost:
+        server.lose_power()
+        shutil.rmtree(server.data)
+    wait_until(lambda: all("waiting for" in log_of(each) for each in left), "the loss of the quorum")
+    return feed, lost, left
+
+
+def test_the_last_of_two_sites_restores_once_it_has_gone_on_alone(make_feed, quiet_disk):
+    feed, lost, left = gone_on_alone(make_feed, quiet_disk, "AAABB")
+    restore = "restore", "--config", left[0].config, feed.folder / "backup", "--confirm-off", "s1,s2,s3"
+    assert "first run `kestrel survive`" in kestrel(*restore, check=False).stderr
+    survive(left[0], lost)
+    write_when_able(left[0], "K0001", "bid", "2.00")
+    assert "move their `data` folders away" in kestrel(*restore).stdout
+    survive(left[0], lost)
+    write_when_able(left[0], "K0900", "bid", "3.00")
+    assert left[0].redis().hget("K0001", "bid") == "1.00"
+
+
+def test_a_refused_survive_leaves_its_server_waiting_for_the_others(make_feed, quiet_disk):
+    _, lost, (survivor,) = gone_on_alone(make_feed, quiet_disk, "AAB")
+    (survivor.data / "checkpoints" / "restore.partial" / "in the way").mkdir(parents=True)
+    assert "nothing has been changed" in survive(survivor, lost, check=False).stderr
+    wait_until(lambda: "waiting for s1, s2 to answer" in log_of(survivor), "its wait")
+
+
+def test_a_reunion_says_that_the_survivors_disk_is_an_old_copy(make_feed, quiet_disk, tmp_path):
+    _, lost, (survivor,) = gone_on_alone(make_feed, quiet_disk, "AAB")
+    survive(survivor, lost)
+    survivor.signal(signal.SIGSTOP)
+    copy(survivor.data, tmp_path / "copy")
+    survivor.signal(signal.SIGCONT)
+    write_when_able(survivor, "K0001", "bid", "2.00")
+    survivor.kill()
+    copy(tmp_path / "copy", survivor.data)
+    start([survivor, *lost])
+    wait_until(lambda: "kestrel recover" in log_of(survivor), "the question")
+    assert "later updates may be lost" in kestrel("reunite", survivor.config, check=False).stdout

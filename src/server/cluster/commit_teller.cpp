@@ -13,8 +13,19 @@ constexpr Duration kPauseBeforeReconnecting = std::chrono::milliseconds(250);
 }  // namespace
 
 CommitTeller::~CommitTeller() {
-  for (Telling& call : calls_) call.context.TryCancel();
+  for (Telling& each : calls_) each.context.TryCancel();
   etcd_log::drain(answers_);
+}
+
+void CommitTeller::ask_ahead(Version version) {
+  const std::scoped_lock lock(mutex_);
+  while (take_answer({})) {
+  }
+  const Memory own = status_.core()->memory();
+  // A follower's answer may come only after the next version has begun.
+  for (const std::string& server : status_.get().list.names()) {
+    if (server != self_) call(server, {own.origin, own.generation, 0, version}, 2);
+  }
 }
 
 bool CommitTeller::tell_enough(etcd_log::EtcdClient& member, std::uint64_t term, Version version,
@@ -50,8 +61,11 @@ bool CommitTeller::tell_enough(etcd_log::EtcdClient& member, std::uint64_t term,
 
 ServerSet CommitTeller::those_who_remember(const config::ServerList& list, const Commit& commit) {
   ServerSet remembering;
-  for (std::size_t server = 0; server < list.servers.size(); ++server)
-    remembering[server] = listeners_[list.servers[server].name].remembers == commit;
+  const Commit ahead{commit.origin, commit.generation, 0, commit.version};
+  for (std::size_t server = 0; server < list.servers.size(); ++server) {
+    const Listener& listener = listeners_[list.servers[server].name];
+    remembering[server] = listener.remembers == commit || listener.applied == ahead;
+  }
   return remembering;
 }
 
@@ -59,13 +73,19 @@ void CommitTeller::call_the_rest(const config::ServerList& list, ServerSet remem
                                  const Commit& commit) {
   for (std::size_t server = 0; server < list.servers.size(); ++server) {
     const std::string& name = list.servers[server].name;
-    const bool is_called = std::ranges::count(calls_, name, &Telling::server) > 0;
-    if (remembering[server] || is_called || os::local_now() < listeners_[name].not_before) continue;
-    Telling& call = calls_.emplace_back();
-    call.server = name;
-    call.commit = commit;
-    if (!others_.tell(call, answers_)) calls_.pop_back();
+    if (!remembering[server] && os::local_now() >= listeners_[name].not_before) call(name, commit, 1);
   }
+}
+
+void CommitTeller::call(const std::string& server, const Commit& commit, std::ptrdiff_t most_under_way) {
+  const auto is_alike = [&](const Telling& each) {
+    return each.server == server && (each.commit.term == 0) == (commit.term == 0);
+  };
+  if (std::ranges::count_if(calls_, is_alike) >= most_under_way) return;
+  Telling& begun = calls_.emplace_back();
+  begun.server = server;
+  begun.commit = commit;
+  if (!others_.tell(begun, answers_)) calls_.pop_back();
 }
 
 bool CommitTeller::take_answer(Duration patience) {
@@ -73,15 +93,15 @@ bool CommitTeller::take_answer(Duration patience) {
   bool ok = false;
   if (answers_.AsyncNext(&ended, &ok, etcd_log::rpc_deadline(patience)) != grpc::CompletionQueue::GOT_EVENT)
     return false;
-  const Telling& call = *static_cast<Telling*>(ended);
-  Listener& listener = listeners_[call.server];
-  if (call.outcome.ok()) {
-    listener.remembers = call.commit;
+  const Telling& told = *static_cast<Telling*>(ended);
+  Listener& listener = listeners_[told.server];
+  if (told.outcome.ok()) {
+    (told.commit.term == 0 ? listener.applied : listener.remembers) = told.commit;
   } else {
     listener.not_before = os::local_now() + kPauseBeforeRetelling;
     if (os::local_now() >= listener.reconnect_not_before) {
       listener.reconnect_not_before = os::local_now() + kPauseBeforeReconnecting;
-      etcd_log::reconnect_now(*call.channel);
+      etcd_log::reconnect_now(*told.channel);
     }
   }
   calls_.remove_if([&](const Telling& each) { return &each == ended; });

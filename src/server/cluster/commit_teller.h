@@ -8,7 +8,7 @@
 
 namespace kestrel::cluster {
 
-/// Each server has at most one call under way, so a slow one is told less often and holds nobody up.
+/// Each server has few calls under way, so a slow one is told less often and holds nobody up.
 class CommitTeller {
  public:
   CommitTeller(std::string self, OwnStatus& status, ListKeeper& others)
@@ -17,18 +17,23 @@ class CommitTeller {
   CommitTeller& operator=(const CommitTeller&) = delete;
   ~CommitTeller();
 
+  /// Call before the version is appended. The others then answer as soon as they have applied it, which
+  /// etcd's leader does before this server hears of the commit.
+  void ask_ahead(Version version);
   /// False if too few have answered by the deadline, or `member` has stopped. Safe to call from any thread.
   bool tell_enough(etcd_log::EtcdClient& member, std::uint64_t term, Version version, Instant deadline);
 
  private:
   struct Listener {
     Commit remembers;
+    Commit applied;      ///< Without a term.
     Instant not_before;  ///< It has just refused, or is not there.
     Instant reconnect_not_before;
   };
 
   ServerSet those_who_remember(const config::ServerList& list, const Commit& commit);
   void call_the_rest(const config::ServerList& list, ServerSet remembering, const Commit& commit);
+  void call(const std::string& server, const Commit& commit, std::ptrdiff_t most_under_way);
   /// False if none came in that time.
   bool take_answer(Duration patience);
 

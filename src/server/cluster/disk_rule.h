@@ -75,6 +75,8 @@ class DiskRule {
                                                               std::size_t best) const;
   [[nodiscard]] std::optional<Decision> wait_for_unproven_disks(const MemberStatuses& statuses,
                                                                 std::size_t best) const;
+  [[nodiscard]] std::optional<Decision> wait_for_later_updates(const MemberStatuses& statuses,
+                                                               std::size_t best) const;
   [[nodiscard]] std::string remedy_for_unproven(ServerSet lost, ServerSet silent) const;
   /// How long this trouble has been seen in every decision.
   Duration endure(Trouble trouble, Instant now);

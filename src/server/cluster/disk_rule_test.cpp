@@ -373,12 +373,30 @@ TEST(DiskRule, NoProvedMajorityGoesOnWithoutACommitThatOneOfThemRemembers) {
   const auto beside_one_told_of = [](std::uint64_t later_terms, Version later_versions) {
     MemberStatus told = proved(2);
     const LogPosition& at = *told.position;
-    told.memory->told = {at.lineage, at.generation, at.term + later_terms, at.head + later_versions};
+    told.told = {at.lineage, at.generation, at.term + later_terms, at.head + later_versions};
     return at_once({proved(1), told, kSilent}).action;
   };
   EXPECT_EQ(beside_one_told_of(0, 0), kSeed);
   EXPECT_EQ(beside_one_told_of(0, 1), kWait);
   EXPECT_EQ(beside_one_told_of(1, 0), kWait) << "the best log's last version is a deposed leader's";
+}
+
+TEST(DiskRule, NoLogGoesOnBelowACommitThatAnyServerRemembers) {
+  const LogPosition at = *among(0b111).position;
+  const auto waits_beside = [](MemberStatus third, const Commit& told,
+                               const MemberStatus& first = among(0b111)) {
+    third.told = told;
+    return at_once({first, among(0b111), third}).reason.find("c can remember later") != std::string::npos;
+  };
+  EXPECT_FALSE(waits_beside(emptied(), {at.lineage, at.generation, at.term + 1, at.head}));
+  EXPECT_TRUE(waits_beside(emptied(), {at.lineage, at.generation, at.term, at.head + 1}));
+  EXPECT_TRUE(waits_beside(among(0b111), {at.lineage, at.generation + 1, 1, at.head}));
+  EXPECT_TRUE(waits_beside(among(0b111), {at.lineage + 1, 1, 1, 1})) << "its disk is from before a restore";
+  EXPECT_FALSE(waits_beside(emptied(), {at.lineage + 1, 1, 1, 1}))
+      << "the operator has given that history up";
+  MemberStatus restored = among(0b111);
+  restored.restored = true;
+  EXPECT_FALSE(waits_beside(among(0b111), {at.lineage + 1, 1, 1, 1}, restored));
 }
 
 TEST(DiskRule, ADiskThatItsMemoryDisprovesCountsAsLost) {

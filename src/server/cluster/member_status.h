@@ -126,6 +126,7 @@ struct MemberStatus {
   std::vector<Ancestor> history;
   /// While its member runs, or once surveyed if its disk holds all of it. Only what the rule reads is sent.
   std::optional<Memory> memory;
+  Commit told;             ///< By its memory, whatever has become of its disk.
   bool disproved = false;  ///< Once surveyed: its server remembers a later version than its disk holds.
   std::optional<std::size_t> heard_through;  ///< Not sent. The server that passed this on, across a cut link.
 

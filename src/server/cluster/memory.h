@@ -49,7 +49,7 @@ struct Memory {
   std::uint64_t warned_at = 0;  ///< That warning's index.
   /// The last generation that it has promised to each server, or in which it has asked for that one's vote.
   std::array<Generation, config::kMostServers> trusted{};
-  Commit told;  ///< The last that a broadcaster has named in that generation. Its own disk may lack it.
+  Commit told;  ///< The last that a broadcaster of that origin has named. Its own disk may lack it.
   /// Not zero if the server may have acted since, or this may be another disk. The memory then proves
   /// nothing, but still shows a disk that holds less to be old.
   std::uint64_t doubted = 0;
@@ -60,7 +60,11 @@ struct Memory {
 /// What still holds of a memory that may be out of date.
 inline Memory doubted(const Memory& memory) {
   if (memory.generation == 0) return {};
-  return {.origin = memory.origin, .generation = memory.generation, .reach = memory.reach, .doubted = 1};
+  return {.origin = memory.origin,
+          .generation = memory.generation,
+          .reach = memory.reach,
+          .told = memory.told,
+          .doubted = 1};
 }
 
 }  // namespace kestrel::cluster

@@ -63,6 +63,7 @@ MemberStatus SupervisorCore::status() const {
   MemberStatus status = status_;
   const bool counts = memory_.generation != 0 && memory_.doubted == 0;
   if (counts && (runs_member(status) || is_disk_proved())) status.memory = memory_;
+  status.told = memory_.told;
   status.disproved = is_disk_disproved();
   return status;
 }
@@ -243,7 +244,10 @@ void SupervisorCore::voting(const LogPosition& log, std::uint64_t member, std::v
              .generation = log.generation,
              .reach = {log.term, log.index, log.head},
              .member = member,
-             .trusted = memory_.trusted};
+             .trusted = memory_.trusted,
+             .told = memory_.told.origin == log.lineage && memory_.told.generation <= log.generation
+                         ? memory_.told
+                         : Commit()};
   // No later one began, since this one runs.
   for (Generation& each : memory_.trusted) each = std::min(each, log.generation);
 }

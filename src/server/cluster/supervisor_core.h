@@ -94,6 +94,11 @@ class SupervisorCore {
   void warn(const Warning& warning);
   /// Refuses unless it votes in that log. A server that has stopped may have reported its memory already.
   bool remember(const Commit& commit);
+  /// For a version that is not yet known to have committed, and so has no term.
+  bool remember_if_applied(Commit commit) {
+    commit.term = memory_.reach.term;
+    return memory_.reach.head >= commit.version && remember(commit);
+  }
 
   /// The outcome of a trial write. `voters` may be empty if it `follows`.
   void wrote(bool follows, const Voters& voters);

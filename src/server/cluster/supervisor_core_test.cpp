@@ -90,6 +90,16 @@ TEST_F(SupervisorCoreTest, RemembersACommitOnlyWhileItVotesInThatLog) {
   EXPECT_EQ(core_.memory().told, (Commit{0, 4, 2, 30}));
 }
 
+TEST_F(SupervisorCoreTest, RemembersAVersionThatIsAskedForAheadOnlyOnceItHasAppliedIt) {
+  vote_in(4);
+  core_.reached({3, 0, 29});
+  EXPECT_FALSE(core_.remember_if_applied({0, 4, 0, 30}));
+  core_.reached({3, 0, 30});
+  EXPECT_FALSE(core_.remember_if_applied({0, 5, 0, 30}));
+  EXPECT_TRUE(core_.remember_if_applied({0, 4, 0, 30}));
+  EXPECT_EQ(core_.memory().told, (Commit{0, 4, 3, 30}));
+}
+
 TEST(MayAir, TakesAMajorityOfTheServersOrOfTheVoters) {
   EXPECT_FALSE(may_air(0b001, 3, {}));
   EXPECT_TRUE(may_air(0b101, 3, {}));

@@ -21,6 +21,7 @@ using supervision::Request;
 
 /// Shorter than the leader waits for the answer.
 constexpr Duration kRelayedAskTimeout = kAskTimeout / 2;
+constexpr Duration kLookForApplied = std::chrono::milliseconds(2);
 constexpr int kMostThreads = 32;
 constexpr int kMostRequestBytes = kRestorePartBytes + 4096;
 
@@ -99,10 +100,16 @@ class Service final : public supervision::Supervision::Service {
     return answer(*request, [&] { return status_.leave.make(); });
   }
 
-  Status Remember(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
+  Status Remember(ServerContext* context, const Request* request, etcd::Empty* /*reply*/) override {
     return answer(*request, [&] {
-      return status_.core()->remember(
-          {request->lineage(), request->generation(), request->term(), request->version()});
+      const Commit commit{request->lineage(), request->generation(), request->term(), request->version()};
+      if (commit.term != 0) return status_.core()->remember(commit);
+      const Instant deadline = os::local_now() + kTellingTimeout;
+      while (!status_.core()->remember_if_applied(commit)) {
+        if (context->IsCancelled() || os::local_now() > deadline) return false;
+        os::sleep_until(os::local_now() + kLookForApplied);
+      }
+      return true;
     });
   }
 

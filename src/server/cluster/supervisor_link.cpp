@@ -42,6 +42,8 @@ void read_past(const supervision::MemberStatus& message, MemberStatus& status) {
   status.served_name = message.served_name();
   for (const auto& each : message.history())
     status.history.push_back({each.lineage(), each.version(), each.name()});
+  const LogPosition told = read_position(message.told());
+  status.told = {told.lineage, told.generation, told.term, told.head};
   status.disproved = message.disproved();
   if (!message.has_memory()) return;
   const auto& sent = message.memory();
@@ -49,8 +51,6 @@ void read_past(const supervision::MemberStatus& message, MemberStatus& status) {
       Memory{.generation = sent.generation(), .member = sent.member(), .leaving = sent.leaving()});
   std::copy_n(sent.trusted().begin(), std::min<std::size_t>(sent.trusted_size(), memory.trusted.size()),
               memory.trusted.begin());
-  const LogPosition told = read_position(sent.told());
-  memory.told = {told.lineage, told.generation, told.term, told.head};
 }
 
 void write_past(const MemberStatus& status, supervision::MemberStatus& message) {
@@ -61,6 +61,10 @@ void write_past(const MemberStatus& status, supervision::MemberStatus& message) 
   message.set_served_name(status.served_name);
   for (const Ancestor& each : status.history)
     write_landmark({{0, each.lineage}, each.last, each.name}, *message.add_history());
+  const Commit& told = status.told;
+  write_position(
+      {.lineage = told.origin, .generation = told.generation, .term = told.term, .head = told.version},
+      *message.mutable_told());
   message.set_disproved(status.disproved);
   if (!status.memory) return;
   auto& sent = *message.mutable_memory();
@@ -68,10 +72,6 @@ void write_past(const MemberStatus& status, supervision::MemberStatus& message) 
   sent.set_member(status.memory->member);
   sent.set_leaving(status.memory->leaving);
   sent.mutable_trusted()->Assign(status.memory->trusted.begin(), status.memory->trusted.end());
-  const Commit& told = status.memory->told;
-  write_position(
-      {.lineage = told.origin, .generation = told.generation, .term = told.term, .head = told.version},
-      *sent.mutable_told());
 }
 
 std::optional<MemberStatus> read_status(const supervision::MemberStatus& message) {
@@ -280,7 +280,7 @@ void SupervisorLinks::tell(std::size_t server, Telling& call, grpc::CompletionQu
   request.set_term(call.commit.term);
   request.set_version(call.commit.version);
   call.channel = links_[server].channel;
-  call.context.set_deadline(etcd_log::rpc_deadline(kAskTimeout));
+  call.context.set_deadline(etcd_log::rpc_deadline(kTellingTimeout));
   call.reader = links_[server].stub->AsyncRemember(&call.context, request, &answers);
   call.reader->Finish(&call.reply, &call.outcome, &call);
 }

@@ -20,10 +20,14 @@ class MemberSlot {
   using Secure =
       std::function<bool(EtcdClient& member, std::uint64_t term, Version version, Instant deadline)>;
 
-  MemberSlot(NoteApplied note, Secure wait) : note_applied(std::move(note)), secure(std::move(wait)) {}
+  using NoteAppending = std::function<void(Version version)>;
+
+  MemberSlot(NoteApplied note, Secure wait, NoteAppending announce)
+      : note_applied(std::move(note)), secure(std::move(wait)), note_appending(std::move(announce)) {}
 
   const NoteApplied note_applied;
   const Secure secure;
+  const NoteAppending note_appending;
 
   void set(std::shared_ptr<EtcdClient> member) {
     const std::scoped_lock lock(mutex_);

@@ -199,7 +199,7 @@ void Server::try_machine(settings::ServerConfig settings) {
   const settings::ServerConfig config = with_directory(std::move(settings));
   const os::Descriptor folder_lock = claim_folder(config.data_folder);
   cluster::require_fit_machine(supervisor_settings(config));
-  etcd_log::MemberSlot no_member(nullptr, nullptr);
+  etcd_log::MemberSlot no_member(nullptr, nullptr, nullptr);
   etcd_log::EtcdLog no_log(no_member);
   NodeContext node(config, no_log);
   PublisherService service(node);

@@ -7,6 +7,7 @@
 #include "base/os/scratch_folder.h"
 #include "base/os/udp_address.h"
 #include "server/cluster/disk_rule.h"
+#include "server/cluster/logged_past.h"
 #include "server/cluster/memory_file.h"
 #include "server/cluster/new_lineage.h"
 #include "server/peers/part_settings.h"
@@ -164,19 +165,42 @@ bool Restoration::can_commit() {
 
 bool Restoration::majority_is_off() const { return off_.count() >= cluster::majority_of(statuses_.size()); }
 
+/// Whether the other of two sites is off, and this one has gone on without it or has no log to do so with.
+bool Restoration::is_last_site() {
+  std::set<std::string> others;
+  std::size_t here = 0;
+  for (std::size_t server = 0; server < statuses_.size(); ++server) {
+    const std::string& site = config_.servers[server].site;
+    if (site == config_.self().site) {
+      ++here;
+    } else if (others.insert(site); !off_[server]) {
+      return false;
+    }
+  }
+  if (others.size() != 1 || here >= cluster::majority_of(statuses_.size())) return false;
+  const auto began_here = [&](std::size_t seeded_for) { return seeded_for <= here; };  // Zero without a log.
+  if (is_stopped_here()) {
+    const std::optional<cluster::StoredLog> log = own_disk_ ? own_disk_->best_log() : std::nullopt;
+    return !log || began_here(cluster::seeded_for_in(log->pairs));
+  }
+  const cluster::MemberStatus& own = *statuses_[answering_.front()];
+  return began_here(own.list.servers.size()) ||
+         (own.phase == cluster::Phase::kSurveyed && began_here(own.traces.seeded_for));
+}
+
 /// A majority that starts first may go on without this server, and would never hear of the restore. Two of
 /// three need their memories for that, which begin() takes away if they are on this machine.
-void Restoration::require_final() const {
+void Restoration::require_final() {
   if (!majority_is_off()) return;
   bool are_here = statuses_.size() == config::kFewestServers;
   for (std::size_t server = 0; server < statuses_.size(); ++server)
     are_here = are_here && (!off_[server] || is_this_machine(config_.servers[server].host));
-  if (are_here) return;
+  is_last_site_ = is_last_site();
+  if (are_here || is_last_site_) return;
   throw InputError(fmt::format(
       "{} are a majority of the servers, and could go on with the history that this is to discard. So "
-      "nothing "
-      "has been changed. Start enough of them that fewer than {} are off, if only with empty disks, and run "
-      "this again",
+      "nothing has been changed. Start enough of them that fewer than {} are off, if only with empty disks, "
+      "and run this again. If they are a site that is lost, first run `kestrel survive`",
       names_of(off_), cluster::majority_of(statuses_.size())));
 }
 
@@ -198,7 +222,8 @@ SettledState Restoration::stop_and_salvage(Past past, const OperatorsWord& word)
     const auto has_read_its_disk = [&] {
       if (!links_->stand_down(server, known)) {
         require_no_later_history(known);
-        return false;
+        if (links_->ask(server, cluster::kSilenceTimeout)) return false;
+        throw InputError(config_.servers[server].name + " no longer answers. Start it, and run this again");
       }
       statuses_[server] = links_->ask(server);
       return statuses_[server] && statuses_[server]->phase == cluster::Phase::kSurveyed;
@@ -229,10 +254,13 @@ void Restoration::require_room() const {
 std::string Restoration::resume() {
   if (!has_stopped_) return "";
   constexpr const char* kStopped = ". The feed is stopped until this command succeeds";
-  if (halted_.empty()) return kStopped;
-  for (const std::size_t server : halted_) {
-    if (!links_.value().resume(server)) return kStopped;
+  bool resumed = true;
+  for (const std::size_t server : answering_) {
+    if (config_.servers[server].site == config_.self().site)
+      resumed = links_.value().resume(server) && resumed;
   }
+  if (!resumed) return kStopped;
+  if (halted_.empty()) return "";
   const auto writes = [&](std::size_t server) { return links_->read_head(server).has_value(); };
   const bool goes_on = holds_within(kResumePatience, "the log to go on as it was",
                                     [&] { return std::ranges::all_of(halted_, writes); });
@@ -453,6 +481,7 @@ Lineage Restoration::begin(SettledState& settled) {
     if (off_[server])
       cluster::void_memories(cluster::machine_mark_of(config_.feed, config_.servers[server].name));
   }
+  if (is_stopped_here()) cluster::void_memories(cluster::machine_mark_of(config_.feed, config_.name));
   if (!settled.unmarked_root.empty()) record_seats(settled.unmarked_root);
   cluster::RestoreOrder order{
       {state.lineage, state.store.version()}, left_out_, {}, config_.list(), stops_, state.revoked};
@@ -465,6 +494,7 @@ Lineage Restoration::begin(SettledState& settled) {
     keep_membership(config_, order.servers, order.revoked);
     start_lineage(config_, state, order.recipients);
   }
+  has_stopped_ = false;  // Once any server has the order, no log may go on as it was.
   deliver(order);
   // An earlier restore's permit would keep this server out.
   if (majority_answers() && own_disk_) own_disk_->drop_permit();
@@ -553,6 +583,10 @@ Lineage Restoration::await_quorum(Lineage lineage) {
 
 std::string Restoration::finish() {
   if (!majority_answers()) {
+    if (is_last_site_)
+      return "Run `kestrel survive` here. Before the other site's servers start, move their `data` folders "
+             "away, "
+             "or they go on with the old history.\n";
     if (off_.none()) return "Start the server. Like every start, that gives the feed a later lineage.\n";
     return fmt::format(
         "Start the stopped servers. Like every start, that gives the feed a later lineage. If {} may have "

@@ -26,8 +26,8 @@ class Restoration {
   /// their disks hold. Throws InputError if that takes another server's checkpoint. Whatever `settle` would
   /// refuse is refused before the stop.
   [[nodiscard]] SettledState stop_and_salvage(Past past, const OperatorsWord& word);
-  /// Call after an InputError. Starts again any log that was stopped while it ran, and gives words to add to
-  /// the error.
+  /// Call after any error. Unless an order has gone out, this site's servers go on as before the stop. Gives
+  /// words to add to the error.
   [[nodiscard]] std::string resume();
   /// The state was chosen while the servers were as `judged`. Throws InputError if any has answered since, or
   /// has moved on, and so does begin().
@@ -59,7 +59,8 @@ class Restoration {
   [[nodiscard]] bool is_stopped_here() const;
   [[nodiscard]] bool majority_answers() const;
   [[nodiscard]] bool majority_is_off() const;
-  void require_final() const;
+  [[nodiscard]] bool is_last_site();
+  void require_final();
   [[nodiscard]] std::string names_of(cluster::ServerSet servers) const;
   [[nodiscard]] Lineage highest_known(std::uint32_t key_serial);
   void stage(const checkpoint::Checkpoint& state);
@@ -85,6 +86,7 @@ class Restoration {
   std::vector<std::size_t> halted_;  ///< Those that wrote until stop_and_salvage().
   bool has_stopped_ = false;
   bool has_quorum_ = false;
+  bool is_last_site_ = false;
   cluster::ServerSet off_;                      ///< Without this server.
   std::optional<cluster::LogFolder> own_disk_;  ///< If this server is stopped, and has a log folder.
   bool is_for_one_site_ = false;                ///< As `survive` is, whose other site must be emptied.

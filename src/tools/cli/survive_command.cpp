@@ -68,7 +68,7 @@ cluster::ServerSet without_a_log(const cluster::MemberStatuses& statuses) {
   cluster::ServerSet servers;
   for (std::size_t server = 0; server < statuses.size(); ++server) {
     const std::optional<cluster::MemberStatus>& status = statuses[server];
-    const bool has_log = status->lineage != 0 && !cluster::has_damaged_log(status) &&
+    const bool has_log = status->lineage != 0 && !cluster::has_damaged_log(status) && !status->disproved &&
                          (status->position || status->phase != cluster::Phase::kSurveyed);
     servers[server] = !has_log;
   }
@@ -120,6 +120,17 @@ struct SiteCommand {
     return settled;
   }
 
+  /// Whatever fails before the first order leaves the servers as they were.
+  static void undoing_the_stop(admin::Restoration& restoration, const std::function<void()>& steps) {
+    try {
+      steps();
+    } catch (const InputError& refusal) {
+      throw InputError(refusal.what() + restoration.resume());
+    } catch (const std::runtime_error& failure) {
+      throw std::runtime_error(failure.what() + restoration.resume());
+    }
+  }
+
   static void go_on(admin::Restoration& restoration, admin::SettledState& settled) {
     const Lineage lineage = restoration.begin(settled);
     fmt::print("The new lineage is {}. Publishers must open new runs.\n{}", lineage, settled.lines);
@@ -140,11 +151,13 @@ struct Survive : SiteCommand {
         throw InputError(config.servers[server].name + " is running, so its site is not lost");
     }
     if (restoration.can_commit()) throw InputError("this site's log has a quorum, so it goes on already");
-    admin::SettledState settled = stop_log(restoration, admin::Past::kMayBeLost);
-    fmt::print("{}", verdict_on_loss(restoration.statuses(), site));
-    std::fflush(stdout);  // A second run cannot give this verdict again.
-    restoration.leave_out_the_silent();
-    go_on(restoration, settled);
+    undoing_the_stop(restoration, [&] {
+      admin::SettledState settled = stop_log(restoration, admin::Past::kMayBeLost);
+      fmt::print("{}", verdict_on_loss(restoration.statuses(), site));
+      std::fflush(stdout);  // A second run cannot give this verdict again.
+      restoration.leave_out_the_silent();
+      go_on(restoration, settled);
+    });
     fmt::print(
         "Run this again if a server here restarts. Before the others start, move their `data` folders away. "
         "Then run `kestrel reunite` here.\n");
@@ -184,11 +197,7 @@ struct Reunite : SiteCommand {
         throw InputError(name + " holds this history or a later one, so there is nothing to reunite");
     }
     const admin::Past past = past_of_survivors(restoration, own, site);
-    try {
-      stop_and_go_on(restoration, past, origin);
-    } catch (const InputError& refusal) {
-      throw InputError(refusal.what() + restoration.resume());
-    }
+    undoing_the_stop(restoration, [&] { stop_and_go_on(restoration, past, origin); });
     return 0;
   }
 
