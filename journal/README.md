@@ -6,6 +6,20 @@ did. An entry describes the code as it was then, and its figures hold for the co
 
 Start with [the job and the baseline](job-and-baseline.md), then [the flat disks](flat-disks.md), and [where the time goes](where-the-time-goes.md).
 
+## The mending of 0.7.0
+
+| Entry | Decision |
+|---|---|
+| [airing-what-is-remembered](airing-what-is-remembered.md) | Air a version only once a majority remember it. |
+| [whose-memory-it-is](whose-memory-it-is.md) | Tie a server's memory to the run and the disk that made it. |
+| [frozen-for-a-rebuild](frozen-for-a-rebuild.md) | Freeze the old feed during a rebuild, and carry its state whole. |
+| [named-delivery](named-delivery.md) | Have a relay name what it has repeated, and send again what is owed. |
+| [origins-of-values](origins-of-values.md) | Note what the files last said of each written value, and load a price with its terms. |
+| [tape-positions](tape-positions.md) | Let a follower's position remember enough for exact notices after a restore. |
+| [dates-of-holdings](dates-of-holdings.md), [known-costs](known-costs.md) | Say which side of a split the holdings are on, and show a gain only when its cost is known. |
+| [offered-releases](offered-releases.md) | Let the feed's log say which release sites may install. |
+| [quicker-failures](quicker-failures.md), [changed-tests-0.8.0](changed-tests-0.8.0.md) | Show a failed test early, and account for each test that changed. |
+
 ## Format 4, channels and seats
 
 | Entry | Decision |
@@ -219,6 +233,19 @@ A file stays under the first heading if it left anything open, though later work
 
 ### Open, wholly or in part
 
+- [An archive was sent the seats' master, and showed it to every local user](bugs/archive-got-the-seats-master.md)
+- [A broken release destroyed saved portfolios](bugs/broken-release-loses-portfolios.md)
+- [Two servers went on with a history that a restore had discarded](bugs/discarded-history-goes-on.md)
+- [A disk that its own memory showed to be old counted as current](bugs/disproved-disk-counted-as-current.md)
+- [A terminal waits a minute between short fades](bugs/minute-between-fades.md)
+- [The first cure for withdrawn releases had ten faults](bugs/releases-after-the-first-fixes.md)
+- [A renewal from a kept bundle certified a former address](bugs/renewal-certifies-a-former-address.md)
+- [A restore from before a split gave a token the channel that it was kept from](bugs/restore-widens-a-token.md)
+- [Searches examined and held what lay outside their range and their limit](bugs/searches-look-beyond-their-range.md)
+- [A seat sees when an unsold market closes](bugs/seat-sees-an-unsold-close.md)
+- [A standby whose clock had been slewed put the feed clock ahead](bugs/slewed-standby-puts-the-feed-ahead.md)
+- [An outage or a short disk marked a sound release as failed](bugs/trial-during-an-outage.md)
+- [A short with no mark stayed short after it was bought long](bugs/unmarked-short-bought-long.md)
 - [A new terminal can have an acknowledged write late](bugs/new-listener-has-a-write-late.md)
 - [Aliases still took other companies, and new checks refused sound files](bugs/aliases-and-sound-holdings.md)
 - [Two seeds fail through faults of the simulation](bugs/two-seeds-that-blame-the-terminal.md)
@@ -385,6 +412,77 @@ A file stays under the first heading if it left anything open, though later work
 
 ### Mended
 
+- [A search with `also` did not name the silent publisher of its field](bugs/also-hides-a-silent-publisher.md)
+- [XADD listed and deleted past a publisher's rights](bugs/append-passes-rights.md)
+- [A batch's reads did not see its earlier XADD](bugs/batch-misses-its-own-append.md)
+- [A bond was valued a hundredfold in a feed that the README's commands had made](bugs/bond-under-a-flat-multiplier.md)
+- [A file whose columns had moved undid live prices](bugs/changed-columns-pass-for-a-correction.md)
+- [What was revoked between the two steps of a rebuild came back](bugs/changes-between-a-rebuilds-steps.md)
+- [A mistaken choice that changed nothing in its own file gave later files a wrong total](bugs/choice-that-changed-nothing.md)
+- [Answers named no closed market while the list was still airing](bugs/closed-markets-not-yet-known.md)
+- [One WebSocket that was closed without a FIN kept the daemon from stopping](bugs/closed-web-socket-hangs-the-daemon.md)
+- [Confirming one file took the gain from every file with the standard headers](bugs/confirming-takes-the-gain.md)
+- [A loss was shown as a gain](bugs/cost-of-unknown-currency-unit-or-sign.md)
+- [Duplicates hid a relay's loss](bugs/duplicates-hide-loss.md)
+- [One signing by a fast clock installed a withdrawn release, and blocked every correction](bugs/fast-clock-installs-withdrawn-release.md)
+- [Beyond the cache, a tape's follower never caught up](bugs/follower-never-catches-up.md)
+- [Going back from a rebuild gave seats unsold keys, or aired an encrypted feed in clear](bugs/going-back-from-a-rebuild-leaks.md)
+- [A hang passed for an expected failure](bugs/hang-passes-for-a-known-fault.md)
+- [The archive valued holdings from after a split at the prices from before it](bugs/holdings-later-than-their-prices.md)
+- [HINCRBYFLOAT acknowledged increments that it rounded away](bugs/increments-rounded-away.md)
+- [A load undid the prices of a writer that had gone](bugs/load-undoes-a-former-writers-price.md)
+- [A watch into a file or a pipe hid a halt](bugs/logged-watch-hides-a-halt.md)
+- [A long outage passed for a short one where versions came slowly](bugs/long-outage-among-slow-versions.md)
+- [After a split, the old channel's models held words of the keys that had left](bugs/models-outlast-a-split.md)
+- [A move ended a server for one that could not run](bugs/move-to-a-machine-that-cannot-run.md)
+- [A date of eight digits or a count of seconds was stored as a moment in 1970](bugs/number-lands-in-1970.md)
+- [One write froze a value against all later files](bugs/one-write-freezes-a-value.md)
+- [An optional relay's unknown name stopped the server](bugs/optional-relays-name.md)
+- [An outdated or damaged file stood for the present one](bugs/outdated-file-given-as-current.md)
+- [Overtaken answers vouched for lost air](bugs/overtaken-answers.md)
+- [The page froze on a long chain, and ranked pence above dollars](bugs/page-freezes-and-compares-currencies.md)
+- [The page lost a corrected file, a portfolio's choices, or a press of Confirm](bugs/page-loses-a-file-or-its-choices.md)
+- [A bundle of `server move` waited for ever once the others had moved](bugs/prepared-move-waits-for-ever.md)
+- [A roll kept a price beside a new split, currency, multiplier or company](bugs/price-beside-other-terms.md)
+- [A price from before an announced split was valued after it](bugs/price-older-than-its-split.md)
+- [Python's searches forgot their conditions, or misspelled them](bugs/python-searches.md)
+- [A rebuild dropped the heirs, and a load then undid acknowledged prices](bugs/rebuild-drops-heirs.md)
+- [A rebuild gave every server one server's uplink](bugs/rebuild-gives-all-one-uplink.md)
+- [A rebuild to a timestamp refused ISO dates, and turned 20270225 into 1970](bugs/rebuild-misreads-times.md)
+- [A rebuild took whatever authority lay beside the root key](bugs/rebuild-takes-another-authority.md)
+- [A rebuild took back the rules of valuation, and dropped leading zeros](bugs/rebuild-takes-back-rules.md)
+- [Once the receiver's release had come from the air, the whole program could not read an archive](bugs/receivers-release-takes-archive-reads.md)
+- [A refused `reunite` left the feed stopped](bugs/refused-reunion-stops-the-feed.md)
+- [A relay that missed a replay vouched for it](bugs/relay-misses-a-replay.md)
+- [A relay's restart during a burst of writes](bugs/relay-restart-in-a-burst.md)
+- [A change of ticker made a share's ISIN ambiguous](bugs/renamed-ticker-ambiguous.md)
+- [A relay vouched for a report that came after its terminals had given up](bugs/report-overtaken-before-a-relay.md)
+- [Restarting the sender deleted the package at every site, and revived a failed release](bugs/restarted-sender-revives-a-release.md)
+- [A restore named a lineage that never aired](bugs/restore-names-a-lineage-that-never-airs.md)
+- [A restore withdrew too many of a follower's trades, or none](bugs/restore-withdraws-the-wrong-trades.md)
+- [A roll marked a tape's entries, and a purge deleted them](bugs/roll-marks-a-tape.md)
+- [A search with two conditions left out a match, with no fault](bugs/search-after-a-cut.md)
+- [A snapshot's search left out a record just after a short fade](bugs/search-after-a-fade.md)
+- [A seat got the words of a channel that it was never sold](bugs/seat-gets-words-of-an-unsold-channel.md)
+- [A second split of one day passed under the first one's name, and the advice on two splits went in circles](bugs/second-split-of-one-day.md)
+- [A second `survive` said that no acknowledged update was lost](bugs/second-survive-denies-a-loss.md)
+- [A running sender aired nothing once a moved server broadcast](bugs/sender-loses-a-moved-broadcaster.md)
+- [A terminal blamed the link when it had the sender's address itself](bugs/senders-address-is-the-terminals.md)
+- [A loss that all servers shared handed the air round](bugs/shared-loss-hands-the-air-round.md)
+- [A sheet went on showing holdings that had been saved over](bugs/sheet-keeps-old-holdings.md)
+- [Short fades before a lone relay, and the start of heavy loss](bugs/short-fades-before-a-relay.md)
+- [A silent relay was excused from a channel that it had gained](bugs/silent-relay-excused.md)
+- [A terminal dropped sound rows as another feed's](bugs/sound-rows-dropped-as-foreign.md)
+- [Under an offset, a split's bare day was taken for one second](bugs/split-day-under-an-offset.md)
+- [A split that was dated in the future was said to have happened](bugs/split-still-to-come.md)
+- [A memory that was out of date proved an old disk](bugs/stale-memory-proves-an-old-disk.md)
+- [A thousand commands erased a desk's log of states](bugs/starts-erase-the-log-of-states.md)
+- [Faults in the ways that a tape is shown](bugs/tape-outputs.md)
+- [A German sheet read 12357.345 as 12,357,345](bugs/three-decimals-read-as-thousands.md)
+- [A search at a named time lacked a field that its version had](bugs/timed-search-lacks-a-field.md)
+- [A new token got the saved portfolios of a removed one of its name](bugs/token-inherits-portfolios.md)
+- [A total that could not be converted was called complete](bugs/total-without-its-rate.md)
+- [A site that never heard the later signing installed a withdrawn release](bugs/withdrawn-release-still-installs.md)
 - [What is arriving could take a cache past its limit](bugs/reception-passes-the-limit.md)
 - [One page could silence a quiet channel of a slow link](bugs/page-silences-a-quiet-channel.md)
 - [A column of bids that had slipped by a row was loaded](bugs/slipped-bids-beside-rules.md)
