@@ -14,4 +14,4 @@ No write was late in six runs at 29 to 50%, in which 2 to 6 were acknowledged.
 
 **Cost.** Such fades stop publishing. If all servers share them, the air moves every 3 or 4 s.
 
-**Test.** `AirForARelay.KeepsFadingThroughTheGoodSpellsBetweenItsOutages`.
+**Test.** `TwoRelays.VouchForNothingThatRepeatedFadesHaveTaken`, since [named packets](../named-delivery.md) took the place of this fix.

@@ -299,9 +299,9 @@ def test_no_write_is_acknowledged_once_the_only_witness_is_cut_off(make_feed, tm
         assert arrives(feed, desk)
 
 
-def write_much(feed):
+def write_much(feed, name=None):
     """Its report is too large for seals, and fills whole rows. Gives the name if it was acknowledged."""
-    name = secrets.token_urlsafe(11_000)
+    name = name or secrets.token_urlsafe(11_000)
     with contextlib.suppress(redis.RedisError):
         feed.servers[0].redis().hset("K0001", "name", name)
         return name
@@ -328,6 +328,26 @@ def test_a_relay_does_not_vouch_for_the_start_of_a_loss(make_feed):
         wait_until(lambda: write_much(feed), "an acknowledgement")
         with dropping("udp dport 9101 ip length > 1400"):
             assert write_much(feed) is None
+
+
+def test_a_report_that_may_pass_a_filter_in_seals_is_held_back_or_read(make_feed, tmp_path):
+    def shows(name):
+        status, answer = desk.call("/v1/read?key=K0001&field=name&timeout_ms=200")
+        return status == 200 and answer["records"][0]["values"]["name"] == name
+
+    def is_held_back():
+        if name := write_much(feed, secrets.token_hex(4000)):
+            wait_until(lambda: shows(name), "the acknowledged write", deadline_s=10)
+        return name is None
+
+    feed = make_feed(start=False)
+    set_air(feed, f'destinations = ["{NEAR}"]')
+    with desk_on(SITE_GROUP, feed, tmp_path) as desk, relay(NEAR, "--to", SITE_GROUP, "--interface", "lo"):
+        feed.start()
+        first = wait_until(lambda: write_much(feed, secrets.token_hex(4000)), "an acknowledgement")
+        wait_until(lambda: shows(first), "the first write")
+        with dropping("udp dport 9101 ip length > 1400"):
+            wait_until(is_held_back, "a write that is not acknowledged")
 
 
 @pytest.mark.parametrize("way", ["to the only relay", "to one of two", "to a further relay"])

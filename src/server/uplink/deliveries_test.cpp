@@ -138,12 +138,23 @@ TEST_F(TwoDestinations, ASuccessorKnowsOfAnOutageByWhatWasDelivered) {
   deliveries.merge(7, {1990});
   EXPECT_EQ(deliveries.send_after(0, 1996), 1990);
   EXPECT_EQ(run_to(2010, true), 2010);
+  run_to(3500, false);
+  deliveries.merge(7, {3000});
+  EXPECT_EQ(deliveries.send_after(0, 3496), 3496);
+  EXPECT_EQ(run_to(3510, true), 3000);
+  EXPECT_TRUE(deliveries.beyond_replay(7));
 }
 
 TEST_F(TwoDestinations, AStartOfAllTheServersDoesNotHideAnOutage) {
   EXPECT_EQ(restart(999, 2000, 990), 1996);
   EXPECT_EQ(run_to(2010, true), 1010);
   EXPECT_TRUE(deliveries.beyond_replay(lineage));
+}
+
+TEST_F(TwoDestinations, NorAShortOneWhichIsSentAgain) {
+  EXPECT_EQ(restart(999, 2000, 50), 1950);
+  EXPECT_EQ(run_to(2002, true), 1950);
+  EXPECT_EQ(run_to(2003, true), 2003);
 }
 
 TEST_F(TwoDestinations, NorOneFromBeforeTheCheckpoint) {

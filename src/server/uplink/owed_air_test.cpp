@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
 #include <set>
 
 #include "base/record/keys_channel.h"
@@ -45,7 +46,9 @@ class AirForARelay : public testing::Test {
         for (const Flow flow : {Flow::kSeals, Flow::kReportRows, Flow::kLongSums, Flow::kBulk})
           send(flow, channel);
       }
-      if (key) send(Flow::kKeys, kKeysChannel);
+      for (const ChannelIndex carrier : {ChannelIndex{0}, kKeysChannel}) {
+        if (key) send(Flow::kKeys, carrier);
+      }
       answer();
     }
   }
@@ -193,6 +196,30 @@ TEST_F(AirForARelay, IsLostUnderANewKeyUntilAWholeTurnOfKeysHasFollowedTheirLoss
   air_for(2s);
   EXPECT_TRUE(is_up_to_date() && !owed.drops_keys());
   EXPECT_GT(owed.lost_until(0), changed + 2s);
+}
+
+TEST_F(AirForARelay, IsNotVouchedForUnderANewKeyByAnotherCarriersKeys) {
+  key = 1;
+  air_for(1s);
+  passes = [](Flow flow, ChannelIndex carrier) { return flow != Flow::kKeys || carrier != 0; };
+  air_for(100ms);
+  key = 2;
+  const Instant changed = now;
+  for (air_for(20ms); now < changed + 6s; air_for(20ms)) ASSERT_LT(owed.vouched_until(0), changed);
+  EXPECT_TRUE(owed.drops_keys());
+}
+
+TEST_F(AirForARelay, IsHardlyHeldUpByOrdinaryLoss) {
+  std::minstd_rand random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp): repeatable on purpose
+  passes = [&](Flow, ChannelIndex) { return random() % 20 != 0; };
+  constexpr int kAnswers = 1000;
+  Duration waited{};
+  for (int answers = 0; answers < kAnswers; ++answers) {
+    air_for(20ms);
+    waited += now - 20ms - owed.vouched_until(0);
+    ASSERT_FALSE(owed.drops(0) || owed.keeps_losing());
+  }
+  EXPECT_LT(waited / kAnswers, 10ms);
 }
 
 TEST_F(AirForARelay, IsNotVouchedForANewSenderOfWhichItHasRepeatedNoKeys) {

@@ -46,7 +46,8 @@ struct Way {
   }
 };
 
-/// A relay, the ways to it and back, and a terminal behind it that loses nothing and mends nothing.
+/// A relay, the ways to it and back, and a terminal behind it that loses nothing, mends nothing and waits at
+/// any hole. Pages are taken to reach it.
 struct Site {
   Way out;
   Way back;
@@ -235,6 +236,19 @@ TEST(TwoRelays, GetPacketsAgainAfterAFadeAReplayAfterARestartAndPagesAfterALongO
     EXPECT_EQ(feed.replays, outage == 3s ? 1 : 0);
     EXPECT_EQ(feed.has_given_up(), outage == 8s);
     EXPECT_LE(feed.lag(), 2);
+  }
+}
+
+TEST(TwoRelays, VouchForNothingThatRepeatedFadesHaveTaken) {
+  for (const Duration apart : {2000ms, 1200ms}) {
+    Feed feed(1);
+    for (Duration passed{}; passed < 30s; passed += apart) {
+      feed.sites[1].out.weather.loss = 1;
+      feed.run_for(apart * 2 / 5);
+      feed.heal();
+      feed.run_for(apart * 3 / 5);
+      EXPECT_LE(feed.lag(), 2);
+    }
   }
 }
 
