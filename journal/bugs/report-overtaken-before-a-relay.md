@@ -12,3 +12,6 @@ No write was late in six trials of the tester's script.
 **Cost.** Each of those trials refused writes for about 20 s, while the pages aired.
 
 **Tests.** `AirForARelay.ComesTooLateIfItIsOvertakenByMoreThanATerminalWaits` and `TwoDestinations.NorIsAReportThatCameAfterTerminalsHadStoppedWaiting`.
+
+**On the way.** At first a relay's restart in a burst then waited for the pages, three times of three. A seal's spare has the seal's name, so it seemed to have come late
+by itself when the seal was sent again. It now counts as sent again too.

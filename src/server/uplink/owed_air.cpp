@@ -165,6 +165,10 @@ std::vector<Bytes> OwedAir::take_due(std::size_t bytes, Instant now) {
     if (each->kind > Kind::kKeys || !is_due) continue;
     count(*each, false);
     each->sent_again = now;
+    // A seal's spares have its name, and must not seem to have come late by themselves.
+    for (auto other = sent_.begin(); each->kind == Kind::kSeal && other != sent_.end(); ++other) {
+      if (other->parcel->name == each->parcel->name) other->sent_again = now;
+    }
     taken += wire::air_bytes(due.emplace_back(each->parcel->datagram));
   }
   return due;

@@ -110,6 +110,17 @@ TEST_F(AirForARelay, ComesTooLateIfItIsOvertakenByMoreThanATerminalWaits) {
   }
 }
 
+TEST_F(AirForARelay, DoesNotComeTooLateForBeingTheSpareOfASealThatIsSentAgain) {
+  drop(Flow::kSeals);
+  const std::shared_ptr<Parcel> seal = send(Flow::kSeals);
+  owed.sent(seal, true, now);
+  drop_nothing();
+  for (const Instant end = now + 600ms; now < end; answer()) send(Flow::kSeals);
+  carry(owed.take_due(1, now).at(0));
+  answer();
+  EXPECT_EQ(owed.vouch(0, {}, now).came_too_late, Instant());
+}
+
 TEST_F(AirForARelay, IsNotSentAgainToOneThatIsDown) {
   passes = [](Flow, ChannelIndex) { return false; };
   air_for(500ms);
