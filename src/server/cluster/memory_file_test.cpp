@@ -66,6 +66,18 @@ TEST_F(MemoryFileTest, IsNotBelievedOnceASecondProcessHasGoneOnWithoutIt) {
   }
 }
 
+TEST_F(MemoryFileTest, NorIfThatProcessHasLeftNoTraceOnTheDisk) {
+  for (const Memory& later : {Memory{.generation = 5}, Memory{.trusted = {5}}}) {
+    auto first = run();
+    first->set(kVoted);
+    auto second = run_keeping(places_.file);
+    first.reset();
+    second->set(later);
+    second.reset();
+    EXPECT_EQ(run()->get(), doubted(kVoted));
+  }
+}
+
 TEST_F(MemoryFileTest, IsDoubtedAfterARunOfAnotherUserOrOneThatCouldKeepNone) {
   for (const char* file : {"other user/a", "no/such/folder/a"}) {
     run()->set(kVoted);
