@@ -312,6 +312,14 @@ TEST(Portfolios, AShortIsAskedAboutOnceItsValueTurnsOrItsCostChanges) {
   EXPECT_EQ(desk.confirm(start + "19,-100"), "'line 3' is still open");
 }
 
+TEST(Portfolios, ASkippedSecurityIsAskedAboutOnceItsValueTurns) {
+  Desk desk = named_desk();
+  const std::string start = "Symbol,Qty,Value / AAA,30,300 / BBB,5,";
+  ASSERT_EQ(desk.confirm(start + "-100", {{"line 3", "skip"}}), "300 USD");
+  EXPECT_EQ(desk.value(start + "-101"), "300 USD");
+  EXPECT_EQ(desk.confirm(start + "100"), "'line 3' is still open");
+}
+
 TEST(Portfolios, AMinusEndsWithItsShort) {
   for (const auto& [first, choice, total] : {std::tuple("minus", "count", "400 USD"),
                                              {"minus", "minus", "200 USD"},
