@@ -452,6 +452,7 @@ A file stays under the first heading if it left anything open, though later work
 - [A rebuild took whatever authority lay beside the root key](bugs/rebuild-takes-another-authority.md)
 - [A rebuild took back the rules of valuation, and dropped leading zeros](bugs/rebuild-takes-back-rules.md)
 - [Once the receiver's release had come from the air, the whole program could not read an archive](bugs/receivers-release-takes-archive-reads.md)
+- [A write without a majority went unanswered instead of refused](bugs/refusal-lost-to-an-own-late-entry.md)
 - [A refused `reunite` left the feed stopped](bugs/refused-reunion-stops-the-feed.md)
 - [A relay that missed a replay vouched for it](bugs/relay-misses-a-replay.md)
 - [A relay's restart during a burst of writes](bugs/relay-restart-in-a-burst.md)

@@ -67,11 +67,11 @@ void BatchForwarder::hurry(std::uint64_t stream) {
   request_wakeup_.notify();
 }
 
-void BatchForwarder::applied(sequencer::Entry entry, Instant now) {
+void BatchForwarder::applied(sequencer::Entry entry, Instant now, bool epoch_has_ended) {
   {
     std::unique_lock lock(news_mutex_);
     news_taken_.wait(lock, [&] { return news_.entries.size() < kMostUnsettledEntries; });
-    news_.entries.emplace_back(std::move(entry), now);
+    news_.entries.push_back({std::move(entry), now, epoch_has_ended});
   }
   news_wakeup_.notify();
 }
@@ -94,7 +94,10 @@ void BatchForwarder::settle(Instant now) {
       news = std::exchange(news_, {.lineage = news_.lineage, .watermarks = news_.watermarks});
     }
     news_taken_.notify_one();
-    for (const auto& [entry, applied_at] : news.entries) inflight_.applied(entry, applied_at, replies);
+    for (const Applied& next : news.entries) {
+      inflight_.applied(next.entry, next.at, replies);
+      if (next.epoch_has_ended) inflight_.epoch_ended();
+    }
     if (inflight_.lapses() != lapses_) last_lapse_ = now;
     counters_.recent.advance(now);
     commands_per_second_ = counters_.recent.pace().commands_per_second;

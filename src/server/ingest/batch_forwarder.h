@@ -38,7 +38,7 @@ class BatchForwarder {
   [[nodiscard]] publishers::Pace pace() const { return {commands_per_second_, steady_since_}; }
 
   /// These two leave the work to settle(). The first blocks if that is far behind.
-  void applied(sequencer::Entry entry, Instant now);
+  void applied(sequencer::Entry entry, Instant now, bool epoch_has_ended = false);
   void heard(Lineage lineage, const sequencer::Watermarks& watermarks);
 
   /// Gives the receipts that are due. Call when news_wakeup() is notified, and every kHeartbeatInterval.
@@ -84,8 +84,13 @@ class BatchForwarder {
   std::atomic<std::size_t> commands_per_second_ = 0;
   std::atomic<Instant> steady_since_ = Instant::max();
 
+  struct Applied {
+    sequencer::Entry entry;
+    Instant at;
+    bool epoch_has_ended = false;
+  };
   struct News {
-    std::vector<std::pair<sequencer::Entry, Instant>> entries;
+    std::vector<Applied> entries;
     Lineage lineage = 0;  ///< That of `watermarks`.
     sequencer::Watermarks watermarks;
   };

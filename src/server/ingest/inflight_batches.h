@@ -37,6 +37,8 @@ class InflightBatches {
 
   /// Call for every entry, in order.
   void applied(const sequencer::Entry& entry, Instant now, Replies& replies);
+  /// The last entry's broadcaster has stood down. What it was offered may still be in the log.
+  void epoch_ended() { last_entry_.reset(); }
   void heard(Lineage lineage, const sequencer::Watermarks& watermarks, Replies& replies);
   void expire(Instant now, Replies& replies);
   /// Answers every batch at once. For when entries are skipped, or the server stops.

@@ -67,6 +67,22 @@ class InflightBatchesTest : public testing::Test {
   Version reaired = 0;
 };
 
+TEST_F(InflightBatchesTest, ALateEntryOfAnEndedEpochLeavesHeldBatchesRefusable) {
+  apply(1);
+  submit(1);
+  EXPECT_THAT(offered(), ElementsAre(1));
+  now += 1s;
+  submit(2);
+  now += 1s;
+  apply(1);
+  inflight.epoch_ended();
+  EXPECT_THAT(offered(), IsEmpty());
+  now += sequencer::kHoldLimit;
+  EXPECT_THAT(answers(), ElementsAre(Status::kTryAgain));
+  apply(2);  // Only this shows that the first batch is not in the log.
+  EXPECT_THAT(answers(), ElementsAre(Status::kTryAgain));
+}
+
 TEST_F(InflightBatchesTest, TheBroadcasterLetsNoNewConnectionPassOneThatHasEnded) {
   sequencer::AdmissionQueue queue;
   const auto forward = [&] {
