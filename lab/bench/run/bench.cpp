@@ -53,6 +53,19 @@ void fit_to_machine(BenchSettings& settings, const workload::LinkProfile& link, 
   notes.push_back(note);
 }
 
+/// When each begins, and how long it lasts.
+std::vector<std::pair<Duration, Duration>> draw_bunches(const Bunches& bunches) {
+  std::mt19937_64 random(bunches.seed);
+  const auto share = [&] { return std::generate_canonical<double, 53>(random); };
+  std::vector<std::pair<Duration, Duration>> drawn;
+  for (Duration at = bunches.first_at; drawn.size() < bunches.count;) {
+    const auto [shortest, longest] = bunches.milliseconds;
+    drawn.emplace_back(at, from_seconds(std::lerp(shortest, longest, share()) / 1000));
+    at += from_seconds(2 * share() * seconds(bunches.every));
+  }
+  return drawn;
+}
+
 void make_faults(const BenchSettings& settings, Stage& stage, recording::Time start, Duration asking) {
   Faults faults(stage, settings.fault_seed.value_or(0));
   std::multimap<Duration, std::function<void()>> timed;
@@ -62,6 +75,8 @@ void make_faults(const BenchSettings& settings, Stage& stage, recording::Time st
   if (settings.pause_terminals_at)
     timed.emplace(*settings.pause_terminals_at,
                   [&] { faults.pause_terminals(stage.desks().running(), settings.pause); });
+  for (const auto& bunch : draw_bunches(settings.bunches))
+    timed.emplace(bunch.first, [&faults, bunch] { faults.lose_bunch(bunch.second); });
   for (const auto& [time, make] : timed) {
     stage.pass(start + time - recording::now());
     make();

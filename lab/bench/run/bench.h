@@ -7,6 +7,15 @@
 
 namespace kestrel::lab::bench {
 
+/// Spans in which the uplink loses everything, so that every monitor and terminal has the same hole.
+struct Bunches {
+  std::size_t count = 0;
+  Duration first_at = std::chrono::seconds(30);
+  Duration every = std::chrono::seconds(15);  ///< On average
+  std::pair<double, double> milliseconds{300, 700};
+  std::uint64_t seed = 1;
+};
+
 struct BenchSettings {
   std::filesystem::path workload;
   recording::PlanSettings plan;
@@ -25,6 +34,7 @@ struct BenchSettings {
   std::optional<Duration> lose_site_at;
   std::optional<Duration> pause_terminals_at;
   Duration pause = std::chrono::seconds(12);
+  Bunches bunches;
   std::filesystem::path air_file;  ///< Where `kestrel inspect` records the air, if anywhere.
   std::filesystem::path saved_feed;
   std::filesystem::path keep;  ///< A new folder for the recording and the logs. Empty keeps nothing.

@@ -15,6 +15,21 @@ void report(const check::Result& result, bool as_json) {
   if (result["violations"] != 0) throw CLI::RuntimeError(2);
 }
 
+void add_bunches(CLI::App& command, Bunches& bunches, CLI::Option* faults) {
+  auto* count = command.add_option("--lose-bunches", bunches.count, "Lose all the air this many times")
+                    ->check(CLI::Range(1, 100'000))
+                    ->excludes(faults);
+  add_seconds(command, "--first-bunch-at", bunches.first_at, "When the first is lost, if not at 30 s")
+      ->needs(count);
+  add_seconds(command, "--bunch-every", bunches.every, "How far apart they are on average, if not 15 s")
+      ->needs(count);
+  command.add_option("--bunch-ms", bunches.milliseconds, "The shortest and the longest, if not 300,700")
+      ->delimiter(',')
+      ->check(CLI::Range(1.0, 60'000.0))
+      ->needs(count);
+  command.add_option("--bunch-seed", bunches.seed, "Draws their times and lengths")->needs(count);
+}
+
 void add_bench(CLI::App& app) {
   auto settings = std::make_shared<BenchSettings>();
   CLI::App& command =
@@ -50,6 +65,7 @@ void add_bench(CLI::App& app) {
                     ->excludes(faults);
   add_seconds(command, "--pause-for", settings->pause, "How long that pause lasts, if not 12 s")
       ->needs(pause);
+  add_bunches(command, settings->bunches, faults);
   command.add_option("--record-air", settings->air_file, "Also record the air in this file");
   command.add_option("--feed", settings->saved_feed,
                      "Save the new feed in this folder, or start from the one there");

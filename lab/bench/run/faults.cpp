@@ -185,8 +185,10 @@ void Faults::cut_from_air() {
   stage_.link().cut(0, 0);
 }
 
-void Faults::cut_all_from_air() {
-  const Duration span = draw_span(4, 30);
+void Faults::cut_all_from_air() { lose_bunch(draw_span(4, 30)); }
+
+void Faults::lose_bunch(Duration span) {
+  if (stage_.over()) return;
   stage_.record(recording::FaultMade{
       recording::now(), fmt::format("every server cut from the air for {:.1f} s", seconds(span))});
   stage_.link().cut(~0U, 0);

@@ -21,6 +21,8 @@ class Faults {
   bool make(const std::string& kind);
   /// The broadcaster's site goes dark for the rest of the run, and closes no connection.
   void lose_site();
+  /// The uplink loses all that is sent in this span.
+  void lose_bunch(Duration span);
   void pause_terminals(const std::vector<std::size_t>& terminals, Duration span);
 
  private:
