@@ -7,7 +7,7 @@ Each part's developer listed the existing tests and checkers that it changed or 
 The further reader found seven checks that were looser or lost. Six were in delivery, and that part's list below says which are back. These stand:
 
 - A relay's answer from before its restart is not ignored, since that rule could silence a relay for good.
-- `TapeBeyondTheCache`, which is new in this release, was eased when a stalled follower was added to it. Its cache went from 700,000 to 1,000,000 bytes, and its steps from 14 to 8. The lone follower's old figures should return as a case of their own.
+- `TapeBeyondTheCache`, which is new in this release, was eased when a stalled follower was added to it. Its cache went from 700,000 to 1,000,000 bytes, and its steps from 14 to 8. The lone follower's old figures are back, as a case of their own.
 - Relays and tapes are not in `lab/simulate`. Seeded unit tests stand in for both, and the terminal in the relays' one cannot see a late report or a lost page.
 
 No reader has checked the changes that came after that reading, which are the last ones in disks and in delivery.

@@ -24,7 +24,7 @@ def feed(make_module_feed):
 
 
 def records_by_channel(feed):
-    return {channel["name"]: channel["records"] for channel in feed.broadcaster().status()["channels"]}
+    return {channel["name"]: channel["records"] for channel in feed.broadcaster_status()["channels"]}
 
 
 def terminal_file(feed, path, *channels):
@@ -133,9 +133,7 @@ def test_a_live_feed_is_split_through_a_takeover_and_restored_with_its_channels(
     feed.restore(tmp_path / "backup")
     feed.wait_until_healthy()
     assert records_by_channel(feed) == expected
-    wait_until(
-        lambda: feed.broadcaster().status()["channels"][0]["spare_copies"] == 0, "the old copies to go"
-    )
+    wait_until(lambda: feed.broadcaster_status()["channels"][0]["spare_copies"] == 0, "the old copies to go")
     assert read_volumes(feed.terminal_config, tmp_path, "K0007", "K1000", "K03:1") == ["700", "100000", "1"]
 
 

@@ -194,8 +194,10 @@ def test_a_pinned_answer_outlasts_a_short_suspension_and_states_its_age(feed, tm
             command.send_signal(signal.SIGSTOP)
             time.sleep(due + 3 - time.time())
             command.send_signal(signal.SIGCONT)
-            piece = json.loads(command.communicate(timeout=DEADLINE_S)[0].splitlines()[0])
-    assert command.returncode == 0 and int(piece["time_ns"]) / 1e9 + piece["age_ms"] / 1000 > due + 2.5
+            out, error = command.communicate(timeout=DEADLINE_S)
+    assert command.returncode == 0, error
+    piece = json.loads(out.splitlines()[0])
+    assert int(piece["time_ns"]) / 1e9 + piece["age_ms"] / 1000 > due + 2.5
 
 
 def test_a_scans_reader_may_pause_for_as_long_as_the_snapshot_lasts(large_feed, tmp_path):

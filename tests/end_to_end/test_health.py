@@ -136,7 +136,7 @@ def test_a_standby_shows_the_cycle_that_is_on_air(make_feed):
     )
 
     def agrees(standby):
-        cycle = feed.broadcaster().status()["air"]["cycle_s"]
+        cycle = feed.broadcaster_status()["air"]["cycle_s"]
         return cycle > 10 and standby.status()["air"]["cycle_s"] == pytest.approx(cycle, rel=0.01)
 
     wait_until(lambda: all(map(agrees, standbys(feed))), "the broadcaster's cycle")

@@ -216,7 +216,7 @@ def test_a_part_that_is_too_large_is_split(make_feed, tmp_path, changed_first):
     feed = make_feed(schema={"key": "symbol", "fields": fields}, records=file_of(old), rate=100_000_000)
     load(feed, file_of(new), "--air-percent", 100, timeout=None)
     assert contents(feed.redis(), ["f0"]) == {key: [str(value)] for key, value in (old | new).items()}
-    assert feed.broadcaster().status()["unfinished_loads"] == []
+    assert feed.broadcaster_status()["unfinished_loads"] == []
 
 
 def test_create_and_plan_read_standard_input(tmp_path):

@@ -53,7 +53,7 @@ def test_a_server_survives_a_sighup_while_it_is_being_loaded(make_feed, tmp_path
 @known_fault("a server that was taken off the voters cannot rejoin without a quorum")
 def test_two_of_three_go_on_though_one_was_paused_when_the_third_died(make_feed):
     feed = make_feed(servers=3)
-    broadcaster, (paused, other) = feed.broadcaster(), standbys(feed)
+    paused, other = standbys(feed)
 
     def voters():
         return [each["name"] for each in members(other)["members"] if each["seat"] == "voter"]
@@ -61,10 +61,10 @@ def test_two_of_three_go_on_though_one_was_paused_when_the_third_died(make_feed)
     wait_until(lambda: len(voters()) == 3, "three voters")
     paused.signal(signal.SIGSTOP)
     wait_until(lambda: len(voters()) == 2, "the paused server to lose its vote")
-    broadcaster.kill()
+    feed.broadcaster().kill()  # It may have changed during that wait.
     paused.signal(signal.SIGCONT)
     give_up = time.monotonic() + 25
-    while not any(server.status().get("air", {}).get("sending") for server in (paused, other)):
+    while not any(server.status().get("air", {}).get("sending") for server in feed.servers):
         if time.monotonic() > give_up:
             pytest.fail("no server is broadcasting")
         time.sleep(0.2)

@@ -205,7 +205,7 @@ def test_a_rebuild_beside_the_old_bundles_makes_no_retired_key(make_feed, tmp_pa
     first.kill()
     feed = make_feed("--root", first.folder / "root.key")
     wait_until(lambda: accepts(feed.servers[0]), "a write")
-    if feed.broadcaster().status()["air"]["key_serial"] <= serial_of(tmp_path / "later"):
+    if feed.broadcaster_status()["air"]["key_serial"] <= serial_of(tmp_path / "later"):
         pytest.fail("the write is acknowledged under a key that the terminal refuses")
 
 

@@ -7,7 +7,7 @@ import socket
 import pytest
 import redis
 
-from harness import DEADLINE_S, ROOT, Feed, kestrel, wait_until
+from harness import DEADLINE_S, ROOT, Feed, kestrel
 from server_rig import answered, assert_conflicts, open_run, send_batch, standbys
 from test_rolls import deliver_late, intercepted
 
@@ -183,8 +183,7 @@ def test_an_upgraded_feeds_names_go_on_upwards_and_never_start_again(upgraded):
         }
 
     for server in upgraded.servers:
-        kestrel("handover", server.config, "--to", server.name, check=False)
-        wait_until(lambda: upgraded.broadcaster() is server, "the handover")
+        upgraded.hand_to(server)
         check()
     for publisher, number in (("quotes", 5), ("news", 3)):
         receipts.append(

@@ -41,7 +41,7 @@ def abandon(feed, file, *options):
 
 
 def unfinished(feed):
-    return [each["name"] for each in feed.broadcaster().status()["unfinished_loads"]]
+    return [each["name"] for each in feed.broadcaster_status()["unfinished_loads"]]
 
 
 def terminal_of(feed, state):

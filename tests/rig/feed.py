@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import re
+import select
 import signal
 import subprocess
 import tomllib
@@ -20,6 +21,16 @@ from rig.programs import DEADLINE_S, Failure, kestrel, vouching, wait_until
 
 def serial_of(signing_key: Path) -> int:
     return int(tomllib.loads(signing_key.read_text())["serial"])
+
+
+def await_end_of_group(group: int) -> None:
+    """A killed process holds its ports until its last thread has ended."""
+    for folder in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(ProcessLookupError):
+            if os.getpgid(pid := int(folder.name)) == group:
+                with open(os.pidfd_open(pid), "rb") as process:
+                    if not select.select([process], [], [], DEADLINE_S)[0]:
+                        raise Failure(f"process {pid} has outlived its server")
 
 
 class Server:
@@ -56,8 +67,10 @@ class Server:
             self.process.wait()
 
     def lose_power(self) -> None:
-        """Kills it, and takes away what it keeps in its machine's memory."""
-        self.kill()
+        """Ends it and its etcd member, and takes away what it keeps in its machine's memory."""
+        if self.process and self.running():
+            self.kill()
+            await_end_of_group(self.process.pid)
         self.memory.unlink(missing_ok=True)
 
     def stop(self) -> int:
@@ -127,8 +140,33 @@ class Feed:
 
         return wait_until(find, "a broadcaster")
 
+    def broadcaster_status(self) -> dict[str, Any]:
+        """The status of a server at a moment when it was broadcasting."""
+
+        def find() -> dict[str, Any] | None:
+            statuses = (server.status() for server in self.servers)
+            return next(
+                (
+                    it
+                    for it in statuses
+                    if it.get("role") == "broadcaster" and it["broadcaster"] == it["name"]
+                ),
+                None,
+            )
+
+        return wait_until(find, "a broadcaster")
+
     def redis(self, **options: Any) -> Any:
         return self.broadcaster().redis(**options)
+
+    def hand_to(self, server: Server) -> None:
+        """Asks until it broadcasts, since a busy machine may move the broadcast on by itself."""
+
+        def ask() -> bool:
+            kestrel("handover", server.config, "--to", server.name, check=False)
+            return self.broadcaster() is server
+
+        wait_until(ask, f"a handover to {server.name}")
 
     def start_around(self, server: Server) -> None:
         """Starts the others, and waits until each has a quorum or has read its disk."""

@@ -1,0 +1,14 @@
+# Four end-to-end tests failed by chance
+
+**Found by** whole runs of the tests, and then by running them with twice the usual workers on busy cores. No release behaved wrongly in them, but one failure refuses a whole change.
+
+| Test | How it showed | Cause | Change |
+|---|---|---|---|
+| `test_a_bundle_makes_its_move_only_once_and_only_from_its_own_address` | The restarted server could not listen on its etcd member's port. | The rig's power cut waited for the server, but not for its member, whose last threads still held the port. | `lose_power` waits for the whole process group. `kill` still does not, so restarts go on meeting a dying member. |
+| `test_an_upgraded_feeds_names_go_on_upwards_and_never_start_again` | It waited 120 s for a handover. That repeated once in 29 runs with four workers on three cores. | In the repeat, the named server took over, and handed on within a second for slow commits. The test ignored the command's result, and never asked again. | `Feed.hand_to` asks until the server broadcasts. |
+| `test_a_live_feed_is_split_through_a_takeover_and_restored_with_its_channels` | The broadcaster's status listed no channel. | The test found the broadcaster with one request and read its status with another, and a handover for one slow commit came between them. | `Feed.broadcaster_status` gives the status that named the role. Five other files read such figures in the same way. |
+| `test_two_of_three_go_on_though_one_was_paused_when_the_third_died` | This expected failure did not fail as expected. | By the logs, another server took over during the wait of 30 s, so the test killed a standby. | It finds the broadcaster just before the kill. |
+
+No assertion changed. The needless handovers are a fault of the product, and are treated as one.
+
+`test_a_pinned_answer_outlasts_a_short_suspension_and_states_its_age` once printed nothing. That did not recur in 120 runs with ten workers on three cores, and its cause is not known. It now shows the command's error.
