@@ -132,7 +132,8 @@ class Feed:
                     raise Failure(f"{server.name} has ended:\n{server.log.read_text()}")
             return self.healthy()
 
-        wait_until(probe, "a healthy feed")
+        # Each probe starts a program, which takes the starting servers' cores.
+        wait_until(probe, "a healthy feed", pause_s=0.25)
 
     def broadcaster(self) -> Server:
         def find() -> Server | None:
