@@ -480,7 +480,7 @@ A file stays under the first heading if it left anything open, though later work
 - [A thousand commands erased a desk's log of states](bugs/starts-erase-the-log-of-states.md)
 - [Faults in the ways that a tape is shown](bugs/tape-outputs.md)
 - [A German sheet read 12357.345 as 12,357,345](bugs/three-decimals-read-as-thousands.md)
-- [Four end-to-end tests failed by chance](bugs/tests-that-met-a-handover.md)
+- [End-to-end tests that failed by chance](bugs/tests-that-met-a-handover.md)
 - [A search at a named time lacked a field that its version had](bugs/timed-search-lacks-a-field.md)
 - [A new token got the saved portfolios of a removed one of its name](bugs/token-inherits-portfolios.md)
 - [A total that could not be converted was called complete](bugs/total-without-its-rate.md)

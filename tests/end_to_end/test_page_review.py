@@ -56,8 +56,17 @@ class Review(Page):
 
     def confirm(self, total):
         self.shows_unconfirmed(total)
-        wait_until(self.find("#confirm").is_enabled, "no open question")
-        self.find("#confirm").click()
+        self.run(
+            "window.landed = false; document.getElementById('confirm').onclick = () => { landed = true; }"
+        )
+
+        def press():
+            """The button is off for as long as the feed is stale, which may begin just before the click."""
+            if (button := self.find("#confirm")).is_enabled():
+                button.click()
+            return self.run("return landed")
+
+        wait_until(press, "no open question")
         self.shows(total)
 
 

@@ -8,6 +8,7 @@ import pytest
 from harness import kestrel, wait_until
 from rig.feed import Server
 from rig.programs import run
+from server_rig import answered
 from test_old_disks import copy, log_of, write_when_able
 from test_server_changes import await_end, place
 from test_two_sites import start, survive
@@ -35,7 +36,8 @@ def test_a_restore_is_refused_while_a_majority_that_could_go_on_is_off(make_feed
     feed = backed_up_and_stopped(make_feed, tmp_path / "backup", 5)
     restore = "restore", "--config", feed.servers[0].config, tmp_path / "backup", "--confirm-off"
     assert "s2,s3,s4,s5 are a majority" in kestrel(*restore, "s2,s3,s4,s5", check=False).stderr
-    assert feed.start().redis().hget("K0001", "bid") == "2.00"
+    client = feed.start().redis()
+    assert answered(lambda: client.hget("K0001", "bid")) == "2.00"
 
 
 @pytest.mark.parametrize("fault", ["a full disk", "a fault that shows only after the stop"])
