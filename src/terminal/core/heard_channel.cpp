@@ -67,6 +67,9 @@ MemoryNeed HeardChannel::memory_need() const {
   if (cache == nullptr) return need;
   const std::size_t logs = cache->policy().memory_bytes() - cache->pages().memory_bytes();
   need.log_bytes = logs - std::min(logs, kLeastRoom + tuner_.held_bytes());
+  std::size_t unapplied = tuner_.reports().waiting_bytes() - tuner_.held_bytes();
+  for (const Section section : kSections) unapplied += tuner_.reports().stream(section).newest_bytes();
+  need.unapplied_bytes = std::min(need.log_bytes, unapplied);
   need.fixed_bytes -= cache->pages().page_bytes() + need.log_bytes;
   for (const Section section : kSections) {
     std::size_t held = 0;

@@ -1,6 +1,7 @@
 #include "terminal/core/memory_shares.h"
 
 #include <algorithm>
+#include <functional>
 #include <numeric>
 
 namespace kestrel::core {
@@ -11,6 +12,10 @@ namespace {
 constexpr BySection<double> kPageMargin{1.0625, 1};
 /// Each channel has this much in hand, for what comes before the shares are next worked out.
 constexpr double kHeadroomBytes = 32'000;
+
+/// Keys and prices keep so much of the room that they share with reports. With more, prices that can never
+/// all fit would leave a small, busy channel no room to mend its reports.
+constexpr double kPriceFloor = 1.0 / 2;
 
 /// So much of the limit lets followers keep up with tapes, however crowded the cache is.
 constexpr double kTapeAllowance = 1.0 / 32;
@@ -44,6 +49,23 @@ double grant(std::span<const Claim> claims, double left, std::vector<double>& sh
     left -= part(claims[at], wait);
   }
   return std::max(left, 0.0);
+}
+
+/// Meets the claims from `left`, or else cuts the largest to one size. Returns the rest.
+double grant_smallest_first(std::span<const Claim> claims, double left, std::vector<double>& shares) {
+  std::vector<std::size_t> order(claims.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::sort(order, {}, [&](std::size_t at) { return claims[at].bytes; });
+  for (std::size_t waiting = order.size(); const std::size_t at : order) {
+    const double part = std::min(claims[at].bytes, left / static_cast<double>(waiting--));
+    shares[at] += part;
+    left -= part;
+  }
+  return left;
+}
+
+double bytes_of(std::span<const Claim> claims) {
+  return std::transform_reduce(claims.begin(), claims.end(), 0.0, std::plus(), std::mem_fn(&Claim::bytes));
 }
 
 std::vector<Claim> claims_for_pages(std::span<const MemoryNeed> needs, Section section) {
@@ -92,11 +114,14 @@ std::vector<std::size_t> share_memory(std::span<const MemoryNeed> all_needs, std
   std::vector<Claim> fixed;
   std::vector<Claim> logs;
   for (const MemoryNeed& need : needs) {
-    fixed.push_back({static_cast<double>(need.fixed_bytes) + kHeadroomBytes});
-    logs.push_back({static_cast<double>(need.log_bytes)});
+    fixed.push_back({static_cast<double>(need.fixed_bytes + need.unapplied_bytes) + kHeadroomBytes});
+    logs.push_back({static_cast<double>(need.log_bytes - need.unapplied_bytes)});
   }
-  double left = grant(logs, grant(fixed, static_cast<double>(limit) - allowed, shares), shares);
-  left = grant(claims_for_pages(needs, kFirstSection), left, shares);
+  double left = grant(fixed, static_cast<double>(limit) - allowed, shares);
+  const std::vector<Claim> prices = claims_for_pages(needs, kFirstSection);
+  const double floor = std::min(bytes_of(prices), kPriceFloor * left);
+  // A quiet channel that lost its reports to another's burst would lose the prices that need them.
+  left = grant(prices, floor + grant_smallest_first(logs, left - floor, shares), shares);
   std::vector<Claim> rest = claims_for_pages(needs, kOtherSection);
   // A valuation waits for its last record, so a part of those pages would be of no use to it.
   std::size_t valued = 0;
@@ -112,9 +137,7 @@ std::vector<std::size_t> share_memory(std::span<const MemoryNeed> all_needs, std
     left = grant(own, left, shares);
   }
   // Followers take nothing from a market that would fit.
-  double wanted = 0;
-  for (const Claim& claim : rest) wanted += claim.bytes;
-  if (wanted > left + allowed)
+  if (bytes_of(rest) > left + allowed)
     left -=
         grant_ahead(all_needs, std::min(left, kAheadAllowance * static_cast<double>(limit)), tapes, shares);
   grant(tapes, grant(rest, left, shares), shares);

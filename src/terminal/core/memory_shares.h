@@ -1,6 +1,7 @@
 // Shares one memory limit among a terminal's channels. A read waits as long as its worst channel, so the
 // pages that each channel lacks are to take equally long to air. Keys and prices of all come first, then
-// the rest of what a valuation reads, and then the desk's own market.
+// the rest of what a valuation reads, and then the desk's own market. Reports come before them all, but leave
+// keys and prices a floor.
 #pragma once
 
 #include <span>
@@ -19,7 +20,8 @@ struct MemoryNeed {
 
   std::size_t fixed_bytes = 0;  ///< All that the channel now holds besides pages and `log_bytes`.
   BySection<Pages> pages;
-  std::size_t log_bytes = 0;  ///< The reports and old values that it could do without, at a cost.
+  std::size_t log_bytes = 0;        ///< The reports and old values that it could do without, at a cost.
+  std::size_t unapplied_bytes = 0;  ///< Of those, the reports that are arriving or wait behind a lost one.
   // Of the other section's pages: those that valuations read, those under `keep`, and those that are read
   // again and again.
   std::size_t valued_bytes = 0;

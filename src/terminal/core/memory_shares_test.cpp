@@ -49,6 +49,28 @@ TEST(MemoryShares, GiveAllFollowersAQuarterAtMostAndNothingOfAMarketThatFits) {
   EXPECT_NEAR(share_of_market(400'000'000), 64e6 - 2e6 - 16e6, 2e5);
 }
 
+/// In megabytes, of 40, for a quiet channel with these prices, and a small one whose reports could fill it
+/// all.
+std::array<double, 2> shares_in_burst(std::size_t price_bytes, std::size_t unapplied_bytes = 0) {
+  const std::array<MemoryNeed, 2> needs{
+      {{.pages = {{{price_bytes, 4s}, {80'000'000, 40s}}}, .log_bytes = 1'000'000},
+       {.log_bytes = 39'000'000, .unapplied_bytes = unapplied_bytes}}};
+  const std::vector<std::size_t> shares = share_memory(needs, 40'000'000);
+  return {static_cast<double>(shares[0]) / 1e6, static_cast<double>(shares[1]) / 1e6};
+}
+
+TEST(MemoryShares, KeepAChannelsPricesAndTheirReportsThroughAnothersBurst) {
+  EXPECT_NEAR(shares_in_burst(16'000'000)[0], 17 + 1, 0.1);
+}
+
+TEST(MemoryShares, LeaveReportsHalfBesidePricesThatCannotFit) {
+  EXPECT_NEAR(shares_in_burst(400'000'000)[1], 20 - 1, 0.1);
+}
+
+TEST(MemoryShares, GoToUnappliedReportsBeforeAnyPrices) {
+  EXPECT_GT(shares_in_burst(16'000'000, 30'000'000)[1], 30);
+}
+
 TEST(MemoryShares, HoldEverythingWhenThereIsRoom) {
   EXPECT_GT(shares_of(400)[0], 177);
   EXPECT_GT(shares_of(400)[1], 91);
