@@ -38,6 +38,9 @@ class AirReceiver {
   void drop_backlog(std::size_t bytes) { bulk_.drop_backlog(bytes); }
   /// While it is set, only the usual loss is mended, since more costs a hundred times as much for each row.
   void set_short_of_time(bool is_short) { bulk_.set_short_of_time(is_short); }
+  /// From now on it takes only these pages of the flat stream, and mends none. Null ends that.
+  void skim(WantsPage wants) { bulk_.skim(std::move(wants)); }
+  [[nodiscard]] std::uint64_t rows_skipped() const { return bulk_.rows_skipped(); }
   void set_cache_bytes(std::size_t bytes);
   void retire_keys_below(std::uint32_t serial) { checker_.retire_keys_below(serial); }
 

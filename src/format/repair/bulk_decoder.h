@@ -39,6 +39,8 @@ class BulkDecoder {
   /// Says whether a sum that has come is of no use, and if so forgets it. Its bytes then need no check.
   bool passes_over(const Sum& sum);
   void take_sum(const Sum& sum, ByteView bytes, wire::Checksum checks, const FrameSink& sink);
+  /// For a row that has been left unread. It is not solved for, and nor is any earlier one.
+  void pass_over_row(std::uint64_t row) { give_up_before(std::min(row + 1, rows_.end())); }
   /// While it is set, no long sum is worked out from the cache.
   void set_short_of_time(bool is_short) { short_of_time_ = is_short; }
 

@@ -149,7 +149,31 @@ std::size_t BulkReceiver::usual_solving_bytes() const {
   return std::max(cache / kLeastSolvingDivisor, std::min(cache / 4, kLeastSolvingBytes));
 }
 
+void BulkReceiver::skim(WantsPage wants) {
+  if (!wants) return skimmer_.reset();
+  if (!skimmer_) skimmer_.emplace(std::move(wants));
+}
+
 bool BulkReceiver::take(const wire::RowPacket& packet, Instant arrival, const OnBlock& on_block) {
+  const Role* role = skimmer_ ? vouchers_.role_of(packet.id) : nullptr;
+  const auto stream =
+      role != nullptr && role->stream == wire::kFlatStream ? streams_.find(role->stream) : streams_.end();
+  if (!skimmer_ || stream == streams_.end() || !std::holds_alternative<std::uint64_t>(role->content))
+    return redeem(packet, arrival, on_block);
+  const std::uint64_t row = std::get<std::uint64_t>(role->content);
+  const RowSkimmer::Verdict verdict = skimmer_->judge(row, packet.row);
+  if (verdict == RowSkimmer::Verdict::kUnwanted) {
+    // Its voucher stays, since this packet may be false.
+    stream->second.decoder->pass_over_row(row);
+    ++rows_skipped_;
+    return true;
+  }
+  const bool is_true = redeem(packet, arrival, on_block);
+  if (is_true && skimmer_) skimmer_->took(row, verdict);
+  return is_true;
+}
+
+bool BulkReceiver::redeem(const wire::RowPacket& packet, Instant arrival, const OnBlock& on_block) {
   return vouchers_.redeem(
       packet, [this](const Role& role) { return is_of_use(role); },
       [&](const Role& role, const wire::RowPacket& vouched) { use(role, vouched, arrival, on_block); });
@@ -164,6 +188,7 @@ bool BulkReceiver::is_of_use(const Role& role) {
   const auto stream = streams_.find(role.stream);
   if (stream == streams_.end()) return false;
   const auto* sum = std::get_if<Sum>(&role.content);
+  if (sum != nullptr && skimmer_ && role.stream == wire::kFlatStream) return false;
   stream->second.decoder->set_short_of_time(short_of_time_);
   return sum == nullptr || !stream->second.decoder->passes_over(*sum);
 }

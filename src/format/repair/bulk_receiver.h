@@ -7,6 +7,7 @@
 #include <memory>
 #include <variant>
 
+#include "format/repair/row_skimmer.h"
 #include "format/repair/sum_code.h"
 #include "format/repair/vouchers.h"
 #include "format/wire/frames.h"
@@ -60,6 +61,10 @@ class BulkReceiver {
   /// Frees up to `bytes` by giving up on the oldest rows that the streams of pages have lost.
   void drop_backlog(std::size_t bytes);
   void set_short_of_time(bool is_short) { short_of_time_ = is_short; }
+  /// From now on it takes only these pages of the flat stream, and mends none. Null ends that.
+  void skim(WantsPage wants);
+  /// How many rows it has left unread for that.
+  [[nodiscard]] std::uint64_t rows_skipped() const { return rows_skipped_; }
   void set_cache_bytes(std::size_t bytes);
 
   /// For how long each stream has been mending its oldest lost row, as of its last manifest.
@@ -90,6 +95,7 @@ class BulkReceiver {
   void follow_stream(const wire::ManifestFrame::Stream& stream, std::uint64_t end, Instant arrival);
   void close_streams(const std::function<bool(wire::BulkStream, const Stream&)>& is_over);
   [[nodiscard]] bool is_of_use(const Role& role);
+  bool redeem(const wire::RowPacket& packet, Instant arrival, const OnBlock& on_block);
   void use(const Role& role, const wire::RowPacket& packet, Instant arrival, const OnBlock& on_block);
   [[nodiscard]] DecoderRoom room_of(wire::BulkStream stream) const;
   /// What a stream's equations and the rows around its holes take under the usual loss, at most.
@@ -107,6 +113,8 @@ class BulkReceiver {
   std::uint32_t serial_ = 0;
   std::uint16_t row_bytes_ = 0;
   bool short_of_time_ = false;
+  std::optional<RowSkimmer> skimmer_;
+  std::uint64_t rows_skipped_ = 0;
   wire::BlockLabel label_;  ///< Of their manifests, with the latest schema version.
   wire::ReceiverCounters closed_streams_;
 };

@@ -65,6 +65,12 @@ class Vouchers {
     return find_wanted(id, wanted) == std::optional<Voucher*>(nullptr);
   }
 
+  /// Null unless the packet is vouched for and has not come before.
+  const Role* role_of(wire::PacketId id) {
+    const Voucher* voucher = find_wanted(id, [](const Role&) { return true; }).value_or(nullptr);
+    return voucher == nullptr ? nullptr : &voucher->role;
+  }
+
   /// Has a packet wait for its run, unless that is known.
   void keep(const wire::RowPacket& packet, Instant arrival) {
     if (run_of(packet.id) != nullptr) return;

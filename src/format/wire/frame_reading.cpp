@@ -3,6 +3,7 @@
 #include "base/record/commit.h"
 #include "base/record/limits.h"
 #include "format/wire/frames.h"
+#include "format/wire/page_heading.h"
 
 namespace kestrel::wire {
 namespace {
@@ -104,7 +105,7 @@ Frame read_table(Reader& in) { return TableFrame{in.rest()}; }
 
 Frame read_manifest_frame(Reader& in) { return read_manifest(in); }
 
-Frame read_page(Reader& in) {
+PageFrame read_page_heading(Reader& in) {
   PageFrame frame{.version = read_position(in),
                   .page = in.bounded<PageNumber>(kMaxPages - 1),
                   .group = read_group(in),
@@ -114,6 +115,11 @@ Frame read_page(Reader& in) {
   const std::size_t slots = frame.end_slot - std::min(frame.first_slot, frame.end_slot);
   if (slots == 0 || (frame.group == kKeyGroup && slots != kSlotsPerPage))
     throw FormatError("a page has an impossible range of slots");
+  return frame;
+}
+
+Frame read_page(Reader& in) {
+  PageFrame frame = read_page_heading(in);
   if (frame.group == kKeyGroup) frame.range = read_range(in);
   frame.coded = in.raw(in.bounded(kMaxCodedPageBytes));
   return frame;
@@ -244,6 +250,16 @@ std::optional<Kind> first_as(ByteView frames) {
 }  // namespace
 
 std::optional<PageFrame> as_page(ByteView frames) { return first_as<PageFrame>(frames); }
+
+std::optional<PageHeading> peek_page(ByteView start_of_frame) try {
+  if (!begins_with<PageFrame>(start_of_frame)) return std::nullopt;
+  Reader in(start_of_frame.subspan(1));
+  const std::size_t body = in.bounded(kMaxFrameBytes);
+  const std::size_t prefix = start_of_frame.size() - in.remaining();
+  return PageHeading{read_page_heading(in), prefix + body};
+} catch (const FormatError&) {
+  return std::nullopt;
+}
 
 std::optional<ManifestFrame> as_manifest(ByteView frames) { return first_as<ManifestFrame>(frames); }
 

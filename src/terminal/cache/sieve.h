@@ -149,6 +149,8 @@ class Sieves {
   /// Whether a snapshot's search that is under way could use a page of keys of the first version, and not one
   /// of the second. The later page lacks the keys that have been removed.
   [[nodiscard]] bool need_older_keys(Version cached, Version aired) const;
+  /// Whether a search is waiting for pages of any of these groups.
+  [[nodiscard]] bool await_pages(GroupSet groups) const;
   /// Has the searches that are under way given another turn soon.
   void ask_for_turn() const {
     sources_.executor([] {});

@@ -71,6 +71,16 @@ TEST(LostTurn, NotForPagesThatAreMendedLongAfterTheirVersion) {
   EXPECT_LT(feed.turns_waited(), 1);
 }
 
+TEST(LostTurn, NotForABurstWhileTheTerminalIsShortOfTime) {
+  ThinSums feed;
+  feed.rig.run(60s);
+  feed.ask();
+  feed.rig.run(15s);
+  feed.rig.terminal->set_short_of_time(true);
+  feed.rig.black_out(400ms);
+  EXPECT_LT(feed.turns_waited(), 1);
+}
+
 TEST(LostTurn, NotForBurstsWhileKeptNamesCrowdOutThePagesThatSumsNeed) {
   ThinSums feed(330, R"({"price": "bid", "name": "name"})");
   feed.ask();

@@ -34,5 +34,47 @@ TEST(Stall, ACacheThatNearlyHoldsTheMarketEvictsNoPageThatItsSocketDropped) {
   EXPECT_EQ(rig.status().gaps_abandoned, 0U);
 }
 
+/// Beyond the cache, on a link that loses nothing.
+class Skimming : public testing::Test {
+ public:
+  Skimming() {
+    rig.loss = 0;
+    tick_prices(rig);
+    rig.run(30s);
+    rig.terminal->set_short_of_time(true);
+    turn = rig.status().cycle;
+  }
+
+  Rig rig{noisy_store(kRecords, 200), 2'000'000};
+  Duration turn{};
+};
+
+TEST_F(Skimming, AReadEndsInOneTurnThoughMostPagesGoUnread) {
+  rig.terminal->set_skimming(true);
+  const std::size_t before = rig.sent.size();
+  EXPECT_TRUE(rig.read({.keys = rig.some_keys(10, kRecords)}, turn * 11 / 10)) << rig.pending.reason;
+  EXPECT_GT(rig.terminal->packets_skipped(), (rig.sent.size() - before) / 3);
+  EXPECT_EQ(rig.status().gaps_abandoned, 0U);
+
+  rig.terminal->set_skimming(false);
+  const std::uint64_t skipped = rig.terminal->packets_skipped();
+  EXPECT_TRUE(rig.read({.keys = rig.some_keys(500, kRecords)}, turn * 11 / 10)) << rig.pending.reason;
+  EXPECT_EQ(rig.terminal->packets_skipped(), skipped);
+}
+
+TEST_F(Skimming, FalsePacketsHideNoPage) {
+  rig.terminal->set_skimming(true);
+  rig.tap = [&](ByteView datagram) {
+    if (wire::is_report_packet(datagram)) return;
+    Bytes forged(datagram.begin(), datagram.end());
+    const auto body = forged.begin() + wire::kPacketHeaderBytes;
+    std::fill(body, forged.end(), 0);
+    if (rig.random() % 2 == 0)
+      std::ranges::generate(body, forged.end(), [&] { return static_cast<std::uint8_t>(rig.random() % 4); });
+    rig.terminal->receive(forged, rig.now);
+  };
+  EXPECT_TRUE(rig.read({.keys = rig.some_keys(10, kRecords)}, turn * 11 / 10)) << rig.pending.reason;
+}
+
 }  // namespace
 }  // namespace kestrel::terminal_testing

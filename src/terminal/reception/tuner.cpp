@@ -122,8 +122,22 @@ void Tuner::take_row(const wire::RowPacket& packet, Instant arrival) {
 }
 
 void Tuner::set_short_of_time(bool is_short) {
-  receiver_.set_short_of_time(is_short);
+  // A page that stays lost would cost a waiting read a whole turn.
+  receiver_.set_short_of_time(is_short && cache_ && cache_->tracked().items().lacking_ids().empty() &&
+                              !cache_->sieves().await_pages(cache_->layout().all_groups()));
   if (cache_) cache_->policy().set_short_of_time(is_short);
+}
+
+void Tuner::set_skimming(bool skims) {
+  if (!skims) return receiver_.skim(nullptr);
+  receiver_.skim([this](const wire::PageFrame& page) {
+    const RecordId first = record_id(page.page, 0);
+    return cache_ && (cache_->sieves().await_pages(only(page.group)) ||
+                      !cache_->tracked()
+                           .items()
+                           .lacking(page.group, first + page.first_slot, first + page.end_slot)
+                           .empty());
+  });
 }
 
 void Tuner::take_block(const wire::Block& block) {

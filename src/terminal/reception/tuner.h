@@ -51,6 +51,7 @@ class Tuner {
   }
   void flush() { receiver_.flush(on_block_, on_row_); }
   void set_short_of_time(bool is_short);
+  void set_skimming(bool skims);
   /// Applies the reports up to this version, and from now on holds back later ones, with their pages.
   void set_ceiling(Version ceiling, Instant now);
   /// Gives the cache the pages that were put off, as far as their reports have now been applied.
