@@ -62,7 +62,7 @@ void DrainPace::woke(Duration lateness) {
   lateness_ += (std::clamp(lateness, Duration::zero(), kIdlePause) - lateness_) / kWakesInMean;
 }
 
-bool DrainPace::is_short_of_time() const { return lateness_ > kLatenessOfShortage; }
+bool DrainPace::wakes_late() const { return lateness_ > kLatenessOfShortage; }
 
 bool DrainPace::lacks_spare_core() const { return lateness_ > kLatenessOfBusyCores; }
 
@@ -92,8 +92,8 @@ Duration DrainPace::safe_pause(Duration most) const {
 Duration DrainPace::longest_pause() const { return safe_pause(kIdlePause); }
 
 Duration DrainPace::pause_for_pages(Awaited awaited) const {
-  return awaited == Awaited::kPages && !is_short_of_time() ? pause(awaited, {}, {})
-                                                           : safe_pause(kIdlePauseForPages);
+  return awaited == Awaited::kPages && !wakes_late() ? pause(awaited, {}, {})
+                                                     : safe_pause(kIdlePauseForPages);
 }
 
 Duration DrainPace::pause(Awaited awaited, Instant next_version_due, Instant now) const {

@@ -22,7 +22,7 @@ class DrainPace {
   /// Call with how long the receiver waited for the processor, at a wake-up and in the drain that followed.
   void woke(Duration lateness);
   /// Whether it has lately had to queue for the processor.
-  [[nodiscard]] bool is_short_of_time() const;
+  [[nodiscard]] bool wakes_late() const;
 
   /// Whether it has lately found no idle core to wake on.
   [[nodiscard]] bool lacks_spare_core() const;

@@ -85,10 +85,10 @@ TEST(DrainPace, WakesLessOftenOnlyWhileTheProcessorIsShort) {
     return pace.pause(Awaited::kVersion, now + 20ms, now);
   };
   EXPECT_EQ(pause_after(50ms), pace.longest_pause());
-  EXPECT_TRUE(pace.is_short_of_time());
+  EXPECT_TRUE(pace.wakes_late());
   EXPECT_GT(pace.pause_for_pages(Awaited::kPages), pace.longest_pause());
   EXPECT_EQ(pause_after(1ms), 23ms);
-  EXPECT_FALSE(pace.is_short_of_time());
+  EXPECT_FALSE(pace.wakes_late());
 }
 
 TEST(DrainPace, WaitsForTheTimerOnlyWhileLargeVersionsKeepTheFullInterval) {
@@ -106,11 +106,11 @@ TEST(DrainPace, WaitsForTheTimerOnlyWhileLargeVersionsKeepTheFullInterval) {
   EXPECT_EQ(pace.steady_look(now - 1ms, now), std::nullopt) << "a late version wakes it as it comes";
 }
 
-TEST(DrainPace, LacksASpareCoreLongBeforeItIsShortOfTime) {
+TEST(DrainPace, LacksASpareCoreLongBeforeItWakesLate) {
   DrainPace pace(2000);
   for (int wake = 0; wake < 100; ++wake) pace.woke(3ms);
   EXPECT_TRUE(pace.lacks_spare_core());
-  EXPECT_FALSE(pace.is_short_of_time());
+  EXPECT_FALSE(pace.wakes_late());
   for (int wake = 0; wake < 100; ++wake) pace.woke(200us);
   EXPECT_FALSE(pace.lacks_spare_core());
 }

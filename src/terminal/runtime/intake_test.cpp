@@ -52,26 +52,33 @@ class BufferedAir : public testing::Test {
       packets.erase(rest.begin(), rest.end());
     }
     ++(reports_alone ? drains_of_reports : whole_drains);
-    const Duration stall = std::exchange(next_stall, {});
+    auto [stall, stalls] = std::exchange(next_stalls, {});
     lock.unlock();
     for (const auto& packet : packets) {
       sink({packet.first, packet.second});
-      if (&packet == &packets.front()) std::this_thread::sleep_for(stall);
+      if (!wire::is_report_packet(packet.first) && stalls-- > 0) std::this_thread::sleep_for(stall);
     }
   }
 
-  /// Keeps the air from the terminal, and then gives it all in a drain that loses the processor for `stall`.
-  void hold_up(Duration pause, Duration stall) {
+  /// Keeps the air from the terminal, and then gives it all in a drain that loses the processor for `stall`
+  /// after each of its first so many pages.
+  void hold_up(Duration pause, Duration stall, int stalls = 1) {
     only_callers = true;
     std::this_thread::sleep_for(pause);
+    wait_until([&] {
+      const std::lock_guard lock(mutex);
+      return std::ranges::count(buffer, false, [](const Arrived& each) {
+               return wire::is_report_packet(each.first);
+             }) > stalls;
+    });
     {
       const std::lock_guard lock(mutex);
-      next_stall = stall;
+      next_stalls = {stall, stalls};
       only_callers = false;
     }
     wait_until([&] {
       const std::lock_guard lock(mutex);
-      return next_stall == Duration::zero();
+      return next_stalls.second == 0;
     });
   }
 
@@ -86,7 +93,7 @@ class BufferedAir : public testing::Test {
   std::atomic<bool> slow_pages = false;
   std::atomic<int> drains_cut_short = 0;
   std::atomic<bool> only_callers = false;
-  Duration next_stall{};
+  std::pair<Duration, int> next_stalls;
   std::jthread sender{std::bind_front(&BufferedAir::run_feed, this)};
   Terminal terminal{feed.file(), {.wrap_source = [this](auto) { return std::make_unique<Buffer>(*this); }}};
 };
@@ -157,10 +164,13 @@ TEST_F(BufferedAir, RepairReachesATerminalWhoseReportsComeApart) {
   EXPECT_EQ(terminal.status().reading("gaps_abandoned"), 0);
 }
 
-TEST_F(BufferedAir, ALateTerminalKeepsItsPagesIfTheReportsComeApart) {
-  reports_apart = true;
+class LateTerminal : public BufferedAir, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(ReportsApart, LateTerminal, testing::Bool());
+
+TEST_P(LateTerminal, KeepsItsPages) {
+  reports_apart = GetParam();
   std::ignore = terminal.read(moving_bids(), kPatience);
-  hold_up(2s, 150ms);
+  hold_up(2s, 400ms);
   // The count of drops is renewed twice a second.
   const Watch watch = terminal.watch(moving_bids());
   const Timestamp after = watch.read(kPatience).stamp.time + 1s;
@@ -168,9 +178,9 @@ TEST_F(BufferedAir, ALateTerminalKeepsItsPagesIfTheReportsComeApart) {
   EXPECT_EQ(terminal.status().reading("local_drops"), 0);
 }
 
-TEST_F(BufferedAir, ALateTerminalDropsPagesAndKeepsEveryReport) {
+TEST_F(BufferedAir, ATerminalThatCannotKeepUpDropsPagesAndKeepsEveryReport) {
   const std::uint64_t before = terminal.read(moving_bids(), kPatience).stamp.version;
-  hold_up(2s, 150ms);
+  hold_up(2s, 200ms, 16);
   const auto deadline = Wait::Clock::now() + 20s;
   while (terminal.status().reading("local_drops") == 0) {
     ASSERT_LT(Wait::Clock::now(), deadline);
