@@ -31,10 +31,12 @@ constexpr double kLeastBlocksMended = 3;
 /// reports leave will pay for.
 constexpr double kStormSpeed = 0.5;
 constexpr double kShareForStormSpeed = 0.05;
-/// On a link that is declared to be milder, it has this many times the share of the pages' sums. So reports
-/// still get through a grade of weather in which pages take several turns.
-constexpr double kSpeedForSumsShare = 3;
-/// Likewise, each section's short sums for each row, where first reads wait for the air.
+/// On a link that is declared to be milder, it makes up for the steady loss, and has this many times the
+/// share of the pages' sums that is spare for bursts. With the short sums, reports then get through a grade
+/// of weather in which pages take several turns.
+constexpr double kSpeedForSpareSums = 3;
+/// Where first reads wait for the air, each section's short sums for each row are at most so many times the
+/// whole share of the pages' sums.
 constexpr BySection<double> kShortSumsForSumsShare{3, 1.5};
 /// Prices wait for nothing but repair, so their section keeps this speed. It has the first of these shares of
 /// the link for that on a busy one, and up to the second as reports leave more.
@@ -56,9 +58,9 @@ constexpr double kLossGust = 1.5;
 /// and the pages, which are about this share of the link, and the window may reach back as far.
 constexpr double kKeptShareOfLink = 0.87;
 /// But it could cut most of those reports, and keep pages instead. A fade that the pages' sums cannot mend
-/// costs whole records a turn anyway, so with a smaller share of sums than this, their window is shorter in
-/// proportion.
-constexpr double kSumsShareForWholeReach = 0.175;
+/// costs whole records a turn anyway, so where steady loss leaves a smaller share of sums than this spare,
+/// their window is shorter in proportion.
+constexpr double kSpareSumsForWholeReach = 0.145;
 /// In a small cache the windows hold this much of the reports, up to so many bytes, if the ring has room.
 /// That is what it takes to mend a burst of loss at the least speeds.
 constexpr double kLeastWindowSeconds = 2;
@@ -90,6 +92,11 @@ BySection<double> divide(double amount, const BySection<double>& wanted,
 
 double total(const BySection<double>& amounts) { return amounts[kFirstSection] + amounts[kOtherSection]; }
 
+/// The share of the pages' air that is sums, and that the declared steady loss does not use up.
+double spare_sums_share(const AirSettings& settings) {
+  return declared_sums_share(settings) - settings.design_loss;
+}
+
 /// How long first reads wait, less what is due to a gust of updates. That is over before more air for the
 /// pages would shorten it.
 Duration lasting_wait(const RepairLoad& load) {
@@ -103,7 +110,7 @@ double usual_window_bytes(const AirSettings& settings, const RepairLoad& load) {
   const double most_of_least = std::max(kMostOfLeastWindow, load.link * kLeastWindowOfFastLink);
   const double kept =
       std::min(static_cast<double>(cache) / (load.link * kKeptShareOfLink), seconds(settings.repair_window));
-  const double reach = std::min(declared_sums_share(settings) / kSumsShareForWholeReach, 1.0);
+  const double reach = std::min(spare_sums_share(settings) / kSpareSumsForWholeReach, 1.0);
   const double held = (load.lasting[kFirstSection] + load.lasting[kOtherSection] * reach) * kept;
   const double ring = std::max(lasting_wait(load) > settings.repair_window ? held : 0,
                                std::min(total(load.lasting) * kLeastWindowSeconds, most_of_least));
@@ -188,9 +195,9 @@ BySection<RepairPlan> plan_repair(const AirSettings& settings, const RepairLoad&
   BySection<double> air{};
   BySection<double> least{};
   const double left = load.link - total(load.reports);
-  const double sums_share = declared_sums_share(settings);
-  const double storm_speed = std::min(
-      {kStormSpeed, kSpeedForSumsShare * sums_share, left * kShareForStormSpeed / (total(load.reports) + 1)});
+  const double storm_speed =
+      std::min({kStormSpeed, settings.design_loss + kSpeedForSpareSums * spare_sums_share(settings),
+                left * kShareForStormSpeed / (total(load.reports) + 1)});
   for (const Section section : kSections) {
     const double reports = load.reports[section];
     air[section] = std::max(reports * speeds[section], load.link * kQuietShare);
@@ -235,7 +242,7 @@ BySection<RepairPlan> plan_repair(const AirSettings& settings, const RepairLoad&
                       static_cast<std::size_t>(std::min(memory[section], kMostWindowBytes)), air[section],
                       load.interval};
     if (seconds(lasting_wait(load)) > kSlowingWaitSeconds)
-      plans[section].most_short_sums = kShortSumsForSumsShare[section] * sums_share;
+      plans[section].most_short_sums = kShortSumsForSumsShare[section] * declared_sums_share(settings);
   }
   return plans;
 }

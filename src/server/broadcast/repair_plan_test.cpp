@@ -192,6 +192,22 @@ TEST(RepairPlan, LeavesThatRingToPagesOnAMildLinkButMendsTheFadesThatTheyBear) {
   EXPECT_GT(window(kOtherSection) * plans[kOtherSection].bytes_per_second / reports[kOtherSection], 1);
 }
 
+TEST(RepairPlan, SpendsOnFadesForDeclaredBurstsAndNotForSteadyLoss) {
+  const BySection<double> reports{7e4, 5.3e5};
+  const auto plan_for = [&](double loss, Duration burst) {
+    return plan_repair({.design_loss = loss, .design_burst = burst},
+                       {kLink, reports, 50s, 25ms, reports})[kOtherSection];
+  };
+  const RepairPlan mild = plan_for(0.01, kUsualBurst);
+  const RepairPlan steady = plan_for(0.1, kUsualBurst);
+  EXPECT_LE(steady.window_bytes, mild.window_bytes * 101 / 100);
+  EXPECT_GE(steady.window_bytes, mild.window_bytes * 95 / 100);
+  // What comes of its long sums mends a fade as quickly as on the mild link.
+  EXPECT_NEAR(steady.bytes_per_second * 0.9 / mild.bytes_per_second, 1, 0.05);
+  EXPECT_GT(plan_for(0.1, 200ms).window_bytes, 2 * mild.window_bytes);
+  EXPECT_GT(plan_for(0.1, 200ms).bytes_per_second, 1.5 * mild.bytes_per_second);
+}
+
 // Bursts of 200 ms every 5 s take 4% of the reports on average, but they come at random.
 TEST(RepairPlan, OutrunsARunOfBurstsHoweverLongFirstReadsWait) {
   const BySection<double> reports{1.8e6, 1e3};
