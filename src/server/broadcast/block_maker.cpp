@@ -18,7 +18,8 @@ constexpr double kRowsResidual = 5e-3;
 constexpr std::size_t kRowsInLongRun = 4 * kMostRowsInBlock;
 constexpr std::size_t kMostSums = 100;
 /// Seals that vouch for this many times their size get another spare each. In heavy loss that saves more
-/// repair than it costs.
+/// repair than it costs. They get no more than that or than rows would, since their rows wait for repair as
+/// often whatever the seals have.
 constexpr std::size_t kWorthAnotherSpare = 16;
 /// Rows may take this much more air than the same bytes in seals, since each is of use without the others.
 constexpr double kRowsAllowance = 1.15;
@@ -93,8 +94,8 @@ std::size_t BlockMaker::short_sums(std::size_t rows, bool more_follow) const {
 
 std::size_t BlockMaker::spares(std::size_t seals, std::size_t seal_bytes, std::size_t vouched_bytes) const {
   const std::size_t for_loss = spare_seals_[std::min(seals, wire::kMostSealsInBlock)];
-  return for_loss > 0 && seal_bytes * kWorthAnotherSpare < vouched_bytes ? std::max(for_loss, seals + 1)
-                                                                         : for_loss;
+  if (for_loss == 0 || seal_bytes * kWorthAnotherSpare >= vouched_bytes) return for_loss;
+  return std::max<std::size_t>(short_sums_[std::min(seals, kMostRowsInBlock)], seals + 1);
 }
 
 std::size_t BlockMaker::sealed_air(std::size_t payload_bytes, std::size_t vouched_bytes) const {

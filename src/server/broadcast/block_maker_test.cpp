@@ -20,6 +20,14 @@ TEST(BlockMaker, CopiesASealOnceMoreIfItVouchesForMuch) {
   EXPECT_EQ(maker.seal(Bytes(300), false, true, 10'000).spares.size(), 2);
 }
 
+TEST(BlockMaker, ProtectsSuchASealNoBetterThanItsRows) {
+  for (const auto& [loss, alone, before_rows] : {std::tuple(0.1, 3, 2), {0.2, 5, 3}}) {
+    BlockMaker maker(1, 1, wire::certify({}, 1, {}, 1), {.design_loss = loss});
+    EXPECT_EQ(maker.seal(Bytes(300), false).spares.size(), alone);
+    EXPECT_EQ(maker.seal(Bytes(300), false, true, 10'000).spares.size(), before_rows);
+  }
+}
+
 TEST(BlockMaker, KeepsSmallRecordsInTheirSeals) {
   const BlockMaker maker(1, 1, wire::certify({}, 1, {}, 1), {});
   EXPECT_FALSE(maker.suits_rows(800, 2));
