@@ -29,6 +29,9 @@ constexpr double kBurstsInBacklog = 5;
 /// The share of sums gives that first number in this time. Terminals keep less than the longest window, and
 /// with a fifth of sums, two reads in a hundred lost a turn in bursts of 200 ms.
 constexpr double kSecondsForLeastBursts = 12;
+/// A feed that has declared no bursts has this spacing, and bears steady loss by it. At any less, the long
+/// sums alone are as many.
+constexpr double kLeastSpacingOfAllSums = 4;
 /// The sums thin out between one cache and so many, so that they do not flap at the edge.
 constexpr double kCachesForDeclaredSums = 1.1;
 /// Just beyond the cache no memory is spare for a backlog, so a terminal must catch up so many times faster.
@@ -59,6 +62,21 @@ double window_seconds_for(const AirSettings& settings, double share, double long
   return std::max(std::min(bursts * seconds(settings.design_burst) / share, longest), kShortestWindowSeconds);
 }
 
+double sums_share_for(double loss, Duration burst) {
+  return std::max(kLeastSumsShare + kSumsForLoss * loss,
+                  loss + kLeastBurstsInWindow * seconds(burst) / kSecondsForLeastBursts);
+}
+
+/// A short sum mends no long burst. So where those call for the sums, only as many short ones air as the same
+/// link would get with the usual bursts. See journal/shares-of-the-air.md.
+double short_sums_to_air(const AirSettings& settings) {
+  const auto spacing_for = [&](Duration burst) -> double {
+    return sum_spacing(sums_share_for(settings.design_loss, burst), wire::kMostStreamWindowRows);
+  };
+  const double spacing = spacing_for(settings.design_burst);
+  return spacing < kLeastSpacingOfAllSums ? std::min(spacing / spacing_for(kUsualBurst), 1.0) : 1;
+}
+
 // In both of these, `strong` is the plan that goes by the market's size alone.
 
 /// Its window has no more sums than that plan's, since they take a terminal's memory. Where this disk alone
@@ -79,15 +97,14 @@ StreamPlan plan_flat_stream(const AirSettings& settings, const StreamPlan& stron
   const double window = window_seconds_for(settings, share, kWindowSeconds.first);
   const double beyond = std::min((caches - 1) / (kCachesForDeclaredSums - 1), 1.0);
   return {.window = from_seconds(std::lerp(seconds(strong.window), window, beyond)),
-          .loss = std::lerp(strong.loss, share, beyond)};
+          .loss = std::lerp(strong.loss, share, beyond),
+          .short_sums = caches < kMostCachesNear ? 1 : short_sums_to_air(settings)};
 }
 
 }  // namespace
 
 double declared_sums_share(const AirSettings& settings) {
-  return std::max(
-      kLeastSumsShare + kSumsForLoss * settings.design_loss,
-      settings.design_loss + kLeastBurstsInWindow * seconds(settings.design_burst) / kSecondsForLeastBursts);
+  return sums_share_for(settings.design_loss, settings.design_burst);
 }
 
 BulkPlan plan_streams(const AirSettings& settings, std::span<const wire::DiskPlan> disks,

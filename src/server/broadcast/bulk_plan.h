@@ -14,6 +14,7 @@ struct StreamPlan {
   std::size_t window_bytes = 0;
   double terminal_share = 1;  ///< Of the window's bytes, what a terminal needs besides its pages.
   double loss = 0;            ///< The steady loss that its sums are to bear.
+  double short_sums = 1;      ///< The share of its regular short sums that air.
   Duration mending{};         ///< Few terminals are still mending a loss that is older than this.
 };
 

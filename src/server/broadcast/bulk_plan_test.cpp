@@ -38,6 +38,18 @@ TEST(BulkPlan, AFeedThatHasDeclaredNoBurstsKeepsItsStrongSums) {
   EXPECT_EQ(rows_for_each_sum({}, 1.2), 3);
 }
 
+TEST(BulkPlan, LeavesOutShortSumsOnlyWhereDeclaredBurstsCallForTheShare) {
+  const auto short_sums = [](const AirSettings& settings, double caches = 3) {
+    return plan_of(wire::kFlatStream, settings, caches).short_sums;
+  };
+  EXPECT_EQ(short_sums(declaring(0.01, 200ms)), 3.0 / 15);
+  EXPECT_EQ(short_sums(declaring(0.03, 200ms)), 2.0 / 11);
+  for (const double loss : {0.0, 0.01, 0.1, 0.2, 0.3}) EXPECT_EQ(short_sums(declaring(loss, kUsualBurst)), 1);
+  EXPECT_EQ(short_sums({}), 1);
+  EXPECT_EQ(short_sums(declaring(0.01, 200ms), 1.2), 1);
+  EXPECT_EQ(plan_of(wire::kQuickStream, declaring(0.01, 200ms), 3).short_sums, 1);
+}
+
 TEST(BulkPlan, AMarketThatFitsKeepsItsStrongSumsAndLosesThemWithoutAStep) {
   const AirSettings mild = declaring(0, 0ms);
   EXPECT_EQ(rows_for_each_sum(mild, 0.5), 6);

@@ -194,6 +194,27 @@ TEST_F(Bulk, ANewFeedsThinSumsBearFiveTimesItsLossAndItsLongestBursts) {
   EXPECT_EQ(missing(), 0);
 }
 
+TEST_F(Bulk, SumsForDeclaredBurstsTakeLessAirAndStillBearThoseAndLightLoss) {
+  rate = 3000;
+  settings.design_burst = 200ms;
+  disks.back().bytes = 180'000'000;
+  quick_groups = 0;
+  send(17s);
+  payload_bytes = air_bytes = 0;
+  send(3s);
+  const double efficiency = static_cast<double>(payload_bytes) / static_cast<double>(air_bytes);
+  EXPECT_GT(efficiency, 0.735) << "with every sum it would be 0.71";
+  EXPECT_NEAR(efficiency, streams.efficiency(), 0.01);
+  for (const Duration burst : {1200ms, 400ms}) {
+    send(burst, 1);
+    send(2s, 0.01);
+  }
+  send(10s, 0.01);
+  send(5s, 0.05);
+  send(2s);
+  EXPECT_EQ(missing(), 0);
+}
+
 TEST_F(Bulk, PricesComeThroughLossFarPastWhatIsDeclaredSoonAfterPowerOn) {
   rate = 3000;
   settings.design_burst = kUsualBurst;

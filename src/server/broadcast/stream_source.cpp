@@ -1,5 +1,7 @@
 #include "server/broadcast/stream_source.h"
 
+#include <cmath>
+
 namespace kestrel::broadcast {
 namespace {
 
@@ -80,6 +82,8 @@ void StreamSource::begin_run(const StreamPlan& plan, Instant now) {
   runs_.push_back({now, next_row_, sums_made_});
   while (now - runs_.front().at > plan.window) runs_.pop_front();
   reshape(plan, now);
+  // In a short window, every sum has the whole reach.
+  short_sums_ = window_.reach > repair::Sum::kShortReach << window_.class_bits ? plan.short_sums : 1;
   aired_.keep_newest(window_.reach);
   const double made = static_cast<double>(sums_made_ - runs_.front().sums) /
                       static_cast<double>(std::max(next_row_ - runs_.front().rows, kLeastWindowRows));
@@ -93,6 +97,21 @@ wire::BulkWindow StreamSource::window() const {
   window.next_row = next_row_;
   window.rows = static_cast<std::uint32_t>(std::min<std::size_t>(aired_.size(), window.reach));
   return window;
+}
+
+double StreamSource::sums_per_row() const {
+  return (1 - (1 - short_sums_) / repair::Sum::kSumsForEachShort) / window_.spacing;
+}
+
+bool StreamSource::airs_regular_sum() const {
+  if (!repair::Sum(window(), next_row_, 1).is_short()) return true;
+  // Each class has one short sum in a round.
+  const std::uint64_t round =
+      next_row_ / window_.spacing / window_.classes() / repair::Sum::kSumsForEachShort;
+  const auto aired_in = [this](std::uint64_t rounds) {
+    return std::floor(static_cast<double>(rounds) * short_sums_);
+  };
+  return aired_in(round + 1) > aired_in(round);
 }
 
 BulkPacket StreamSource::make_sum() {
@@ -116,7 +135,7 @@ BulkPacket StreamSource::next() {
   std::copy(packet.bytes.begin(), packet.bytes.end(), whole.begin());
   repair::write_check(next_row_++, whole);
   sums_since_row_ = 0;
-  if (next_row_ % window_.spacing == 0) sums_due_ = 1;
+  if (next_row_ % window_.spacing == 0 && airs_regular_sum()) sums_due_ = 1;
   return packet;
 }
 

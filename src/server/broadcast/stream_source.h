@@ -32,7 +32,7 @@ class StreamSource {
   }
   /// The number of the next row to be given out.
   [[nodiscard]] std::uint64_t next_row() const { return next_row_; }
-  [[nodiscard]] double sums_per_row() const { return 1.0 / window_.spacing; }
+  [[nodiscard]] double sums_per_row() const;
   BulkPacket next();
 
  private:
@@ -44,6 +44,8 @@ class StreamSource {
 
   /// Changes the code's shape if it no longer suits the stream.
   void reshape(const StreamPlan& plan, Instant now);
+  /// Whether the regular sum before the next row is to air. Terminals take one that does not for lost.
+  [[nodiscard]] bool airs_regular_sum() const;
   BulkPacket make_sum();
 
   std::size_t row_bytes_;
@@ -56,6 +58,7 @@ class StreamSource {
   std::optional<Instant> began_;
   wire::BulkWindow window_;
   double loss_ = 0;  ///< That the shape is for.
+  double short_sums_ = 1;
   std::uint32_t sums_due_ = 0;
   std::uint8_t sums_since_row_ = 0;
   std::uint64_t sums_made_ = 0;
