@@ -1,0 +1,82 @@
+# The least that each share of the air needs
+
+**The problem.** On `memo`, 500 new whole records wait 46.5 s against a floor of 28.6 s, and the flat disk has only 57% of the link. A link that is declared at 10% loss
+made that 55 s, and one with bursts of 200 ms 62 s.
+
+Figures are from `kestrel-lab grid` with `--slowdown 0 --snapshots 0`, one run each. They are at a quarter of the size unless they say otherwise, and rates are given at full size.
+The bench waits 1.5 to 4 s longer than the grid.
+
+## Where the air goes
+
+A read waits for the 133 MB that its terminal lacks, at the flat disk's rate. So each 60 kB/s costs it a second, and so does each 2.8 MB of the cache.
+The second column was measured at full size on the usual link. The third is arithmetic: the least that format 4 allows while every promise is kept.
+
+| kB/s | Now | Least | What holds it there |
+|---|---|---|---|
+| Reports, with their packets' headers | 601 | 580 | An update takes 29.1 bytes. Its mask needs 18.2, its time 5, its two ids 2.9, its prices 1.6 and the choice of a field 0.3. |
+| Their seals | 64 | 43 | Without the third copy, 20% loss would take one block in 25, and not one in 125. |
+| Short sums of prices | 60 | 39 | A block has 2.6 packets of them. A terminal that starts in 20% loss needs 0.65 sums for those before any margin, and gets one. |
+| Short sums of the other section | 60 | 31 | Likewise 0.51 for 5% loss |
+| Long sums of prices | 133 | 133 | Prices are current 5.7 s after a fade of 10 s. |
+| Long sums of the other section | 105 | 105 | Whole records are stale for the bursts' share of the time over this speed, which is 3%. |
+| Manifests | 52 | 48 | A digest and a byte for each packet |
+| Their sums | 41 | 13 | They vouch for prices at 20% loss, and a terminal holds only 0.2 s of packets that wait for one. |
+| Keys and prices | 374 | 313 | They air every 15 s. Their 5.6 MB hold 4.7, and the rest is frames' headings, ranges of keys and segments. |
+| Their sums | 187 | 94 | 20% loss. A new terminal can use only the short ones for 4 s, and must catch up within half of that. |
+| Hot records, windows and models | 132 | 85 | Whole hot records could air every 24 s, and not every 13. |
+| Their sums | 33 | 21 | 20% loss |
+| The flat disk's sums | 189 | 149 | 5% loss that is not declared |
+| Bulk packets' headers | 109 | 109 | |
+| The pacer's margin | 17 | 17 | |
+| **The flat disk** | **2,836** | **3,220** | Its 182.4 MB hold 180.8. Its letters take 14.10 bytes a text, which is their entropy. |
+
+| The cache, MB | Now | Least |
+|---|---|---|
+| Pages of the flat disk | 49.4 | 52 |
+| Keys and prices | 5.6 | 4.7 |
+| The repair windows: 17 s of prices, and 6.6 s of the rest | 4.7 | 4.6 |
+| Older reports, cut to the chunks that cached pages need | 1.3 | 0.4 |
+| Frames' headings in their rows, and the pages' tables | 1.7 | 1.2 |
+| Reception, models and reads | 1.3 | 1.1 |
+
+**With no margin anywhere, the wait would be 40 s.** A code with no margin never catches up, so about 44 s is what these promises allow. No single row is worth more than 1.5 s,
+and we took none of them on the usual link. The waste was on other links and markets.
+
+## What each change gained
+
+| Change | Case | Median | Worst | Reads |
+|---|---|---|---|---|
+| Before | `memo`, 10% loss | 54.5 | 55.1 | 41 |
+| The other section's window and long sums follow the declared bursts, and not the steady loss. | | 52.9 | 53.4 | 41 |
+| A seal that vouches for rows gets no more spares than rows would. | | 52.2 | 53.0 | 41 |
+| Before | `memo`, bursts of 200 ms | 61.5 | 64.7 | 41 |
+| Four in five of the flat disk's short sums are left out. | | 58.4 | 60.5 | 41 |
+
+**Steady loss is no reason to mend long fades.** One number sized all the protection of whole records. At 10% it gave their reports a window of 13.7 s and a speed of 0.29, which mend a fade of 4 s.
+The pages' sums mend 0.2 s there, and the reports' short sums bear the steady loss by themselves. The window is now that of the usual link, which leaves 3 MB more for pages, and the speed is the usual one after the loss.
+That costs two things. A fade of 1.3 to 4 s on such a link now costs a watch of whole records a turn, unless bursts are declared too. And six terminals opened 260 gaps where they had opened 189, since fewer long sums come with each block.
+
+**A short sum mends nothing of a long burst.** The format makes every fourth regular sum short, and we had taken that to fix the mix. But a manifest lists the sums that air, and a terminal takes any other for lost.
+With bursts of 200 ms, the flat disk has 0.267 sums for each row where it had 0.333, and the same 0.25 long ones. Such a link no longer bears a steady 20% that nobody has declared, which was never promised.
+A feed that has declared no bursts keeps every sum, and so does a market near the cache.
+
+## What was weighed and left
+
+These are by arithmetic, on the usual link.
+
+| Option | Gain | Why not |
+|---|---|---|
+| `price_period_s` of 30, which is a setting | 4 s, measured [before](declared-link.md) | A valuation from power-on takes twice as long. |
+| A quarter of sums for prices | 1.0 s | The first 4 s after power-on at 20% loss take 8 s to solve, and a terminal keeps them for 3. |
+| Repair of prices at a speed of 1 | 1.0 s | They would be stale for 10 s after a fade of 10. |
+| Whole hot records every 24 s | 0.75 s | Their 13 s from power-on is a known issue already. |
+| Short sums of prices in every second block | 0.5 s | That is less than 20% loss takes. |
+| Two copies of a seal | 0.35 s | See the table. |
+| Slices of 64 rows | 0.3 s | Past what the sums bear, the turns that a read needs grow exponentially with a frame's packets. |
+| One sum for each pair of manifests | 0.25 s | At 20% loss, packets would be dropped while they wait for theirs. |
+| Cutting old reports more often | 0.3 s | It takes the terminal's processor time. |
+
+## Wrong guesses
+
+- That the encoder had slack. Every field of `memo` is within 1% of its entropy, but for the segments of prices, which take 3.5%.
+- That the sums of prices could give a new terminal the pages from before it listened, and so allow a longer period. The oldest of those rows are in too few sums, and every equation has them.
