@@ -10,7 +10,8 @@ The further reader found seven checks that were looser or lost. Six were in deli
 - `TapeBeyondTheCache`, which is new in this release, was eased when a stalled follower was added to it. Its cache went from 700,000 to 1,000,000 bytes, and its steps from 14 to 8. The lone follower's old figures are back, as a case of their own.
 - Relays and tapes are not in `lab/simulate`. Seeded unit tests stand in for both, and the terminal in the relays' one cannot see a late report or a lost page.
 
-No reader has checked the changes that came after that reading, which are the last ones in disks and in delivery.
+Another model reader checked the changes that came after that reading, which are the last ones in disks, in delivery and in two files of planted bugs.
+One was looser: `test_a_version_that_has_aired_outlasts_a_copy_from_just_before_it` no longer demanded that a stalled majority acknowledges nothing. It does again.
 
 ## Files, releases and the rig
 

@@ -245,6 +245,7 @@ def test_a_version_that_has_aired_outlasts_a_copy_from_just_before_it(make_feed,
                 "the write on the air, or a broadcaster that gives up",
             )
             broadcaster.kill()
+            reply = publisher.recv(100)
         copied.kill()
         put_back_logs(tmp_path / "copy", copied.data)
         for server in (copied, behind):
@@ -256,6 +257,8 @@ def test_a_version_that_has_aired_outlasts_a_copy_from_just_before_it(make_feed,
         unsaved, saved = bids(daemon)[0]
         assert saved == "2.00"
         assert unsaved == "3.00" or "3.00" not in shown
+        was_refused = reply.startswith(b"-") and unsaved != "3.00"
+        assert not stalls or reply == b"" or was_refused, "one server of three cannot save a write"
 
 
 def test_a_server_that_heard_more_than_the_disks_hold_stops_the_start(make_feed, tmp_path):
