@@ -30,6 +30,8 @@ One was looser: `test_a_version_that_has_aired_outlasts_a_copy_from_just_before_
 - `test_a_survivor_that_restarts_waits_for_the_operator` demanded the wrong verdict of a second `survive`, and now forbids it.
 - `test_replace_fails_if_too_few_would_be_left_to_take_the_server_off` restored with four of five off, which is now refused. It starts two of them first, and still demands "two histories".
 - Stricter: `test_a_feed_takes_no_write_once_a_server_that_its_restore_overlooked_answers` reads back what was acknowledged before the veto, and `RandomCrashes` obeys the advice to replace only where the judge allows that stop.
+- A lone server now stops at a disk that its memory disproves. So these reboot it before they put its disk back, and assert what they did: `test_terminals_never_mix_the_histories_of_a_lone_server_and_its_old_disk`, two tests of a first bundle in test_new_histories.py,
+  `test_nothing_is_acknowledged_while_a_witness_ignores_the_air`, the test of an earlier lineage in test_clocks.py, and the audit's scenarios `lone` and `old-disks`. lab/supervise's judge excuses a lone server's loss only if no memory shows it, and allows the stop only if one does.
 
 ## Delivery
 

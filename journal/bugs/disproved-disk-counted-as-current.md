@@ -14,6 +14,6 @@ Each server now reports the last commit that it was told of, and no log goes on 
 
 **Cost.** Two such disks of three now wait for `kestrel recover`, also when all disks were put back together without a reboot. They used to lose the writes unasked.
 
-**Left.** After a reboot nothing shows that the copy is old, which stays a stated limit. A lone server only logs that its disk is old, and goes on.
+**Left.** After a reboot nothing shows that the copy is old, which stays a stated limit. A lone server was mended [later](lone-server-went-on-from-an-old-copy.md).
 
 **Tests.** `test_a_copy_beside_an_empty_disk_is_known_by_its_own_servers_memory`, `DiskRule.NoLogGoesOnBelowACommitThatAnyServerRemembers`, `DiskRule.ADiskThatItsMemoryDisprovesCountsAsLost`, and `MEMORY_UNHEEDED` in the model. The simulation's judge no longer excuses such a loss.

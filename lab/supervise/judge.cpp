@@ -105,13 +105,13 @@ void Judge::see_seed(const std::shared_ptr<const Seed>& seed, const cluster::Mem
   if (!fault.empty()) violation_ = fmt::format("generation {} {}", seed->generation, fault);
 }
 
-/// No disk holds the write, and the one that would have is an old copy. It is a lone server's, or else it is
-/// beside an empty disk, and neither a memory shows that it is old nor a log that only those two voted.
+/// No disk holds the write, and the one that would have is an old copy, which no memory shows. It is a lone
+/// server's, or else it is beside an empty disk, and no log shows that only those two voted.
 bool Judge::is_like_a_power_cut(const cluster::MemberStatuses& statuses) const {
   const auto holds = [&](const Machine& machine) { return disk_holds(machine, last_); };
   if (std::ranges::any_of(world_.machines, holds)) return false;
-  if (world_.size() != config::kFewestServers) return world_.size() == 1;
   if (std::ranges::any_of(world_.machines, is_known_to_be_old)) return false;
+  if (world_.size() != config::kFewestServers) return world_.size() == 1;
   const cluster::MemberStatus& best = *statuses[*cluster::best_log(statuses)];
   const auto has_promised_later = [&](const auto& each) {
     return each && each->promise.generation > best.position->generation;
@@ -131,6 +131,7 @@ bool Judge::allows(Stop stop) const {
   if (stop == Stop::kNoLog) return harmed == world_.size();
   if (stop == Stop::kTwoHistories) return may_have_forked_;
   if (harmed > 1) return true;
+  if (world_.size() == 1) return stop == Stop::kLostLogs && is_known_to_be_old(world_.machines.front());
   if (stop == Stop::kLostLogs || harmed == 0 || world_.size() != config::kFewestServers) return false;
   // One lost log stops three servers only if the best log has at most one voter besides.
   cluster::MemberStatuses statuses;

@@ -147,8 +147,8 @@ class Story {
     if (applied.writes.empty() || !world_.random.chance(0.2)) return;
     const cluster::Memory& own = machine.core->memory();
     const cluster::Commit commit{own.origin, own.generation, machine.reach().term, applied.writes.size()};
-    cluster::ServerSet remembering = world_.size() == 1 ? 1 : 0;  // A lone server tells nobody.
-    for (std::size_t other = 0; other < world_.size() && world_.size() > 1; ++other) {
+    cluster::ServerSet remembering;
+    for (std::size_t other = 0; other < world_.size(); ++other) {
       if (!world_.hears(server, other)) continue;
       cluster::SupervisorCore& core = *world_.machines[other].core;
       const bool arrives = other == server || world_.random.chance(0.7);

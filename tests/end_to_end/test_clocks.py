@@ -131,6 +131,7 @@ def test_a_terminal_that_hears_only_a_replaced_lineage_says_so(make_feed, tmp_pa
     feed.start()
     kestrel(*read)
     server.stop()
+    server.lose_power()
     shutil.rmtree(server.data)
     (tmp_path / "old disk").rename(server.data)
     feed.start()

@@ -241,6 +241,7 @@ def test_nothing_is_acknowledged_while_a_witness_ignores_the_air(make_feed, tmp_
         shutil.copy(tmp_path / "new.key", server.config.with_name("signing.key"))
         assert arrives(feed.start(), desk)
         server.stop()
+        server.lose_power()
         shutil.rmtree(server.config.parent)
         shutil.move(tmp_path / "old", server.config.parent)
         server.start()

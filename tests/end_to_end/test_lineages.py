@@ -179,7 +179,7 @@ def test_terminals_never_mix_the_histories_of_a_lone_server_and_its_old_disk(mak
         before, lineage = bids(listening)
         assert before == ["2.00", "900.00"]
         last = server.status()["version"]
-        server.kill()
+        server.lose_power()
         shutil.rmtree(server.data)
         copy.rename(server.data)
         feed.start()

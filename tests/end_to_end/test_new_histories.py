@@ -227,6 +227,7 @@ def test_a_restore_on_the_first_bundle_asks_about_encryption(make_feed, tmp_path
     seats(feed, "encrypt", "--no-wait")
     lose(server)
     if started:
+        server.lose_power()
         shutil.copytree(tmp_path / "first", server.data)
         feed.start()
     else:
@@ -245,6 +246,7 @@ def test_a_first_bundle_that_is_started_again_takes_no_publisher_back(make_feed,
     kestrel("publisher", "add", "later", *at)
     kestrel("backup", *at, tmp_path / "backup")
     lose(server)
+    server.lose_power()
     shutil.copytree(tmp_path / "first", server.data)
     feed.start()
     done = kestrel("restore", *at, tmp_path / "backup", "--clear-air", "--publishers", "later,quotes")

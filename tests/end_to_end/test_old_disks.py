@@ -187,21 +187,28 @@ def test_a_machine_that_is_put_back_with_its_memory_proves_no_disk(make_feed, tm
     assert feed.start().redis().hget("K0001", "bid") == "2.00"
 
 
-@known_fault("a lone server only logs that its disk is an old copy")
-def test_a_lone_server_does_not_go_on_from_a_disk_that_its_memory_disproves(make_feed, tmp_path):
-    (server,) = make_feed().servers
+@pytest.mark.parametrize("since", ["a write", "a restore"])
+def test_a_lone_server_does_not_go_on_from_a_disk_that_its_memory_disproves(make_feed, tmp_path, since):
+    feed = make_feed()
+    (server,) = feed.servers
+    checkpoint_now(server, tmp_path)
     server.kill()
     copy(server.data, tmp_path / "copy")
+    if since == "a restore":
+        kestrel("restore", "--config", server.config, tmp_path / "backup")
     server.start()
     write_when_able(server, "K0001", "bid", "2.00")
     server.kill()
     copy(tmp_path / "copy", server.data)
-    server.start()
-    wait_until(lambda: server.status().get("ready") or "kestrel recover" in log_of(server), "its decision")
-    assert "this disk is an old copy" in server.log.read_text()
-    if server.status().get("ready"):
-        assert server.redis().hget("K0001", "bid") == "1.00"
-        pytest.fail("it has gone on without the acknowledged write")
+    for _ in range(2):
+        server.start()
+        wait_until(
+            lambda: server.status().get("ready") or "kestrel recover" in log_of(server), "its decision"
+        )
+        assert "s1 can remember later updates" in log_of(server)
+        server.kill()
+    recover_where_told(feed, server)
+    assert feed.start().redis().hget("K0001", "bid") == "1.00"
 
 
 def put_back_logs(backup, data):

@@ -35,9 +35,9 @@ bool CommitTeller::tell_enough(etcd_log::EtcdClient& member, std::uint64_t term,
   const Commit commit{own.origin, own.generation, term, version};
   const config::ServerList list = status_.get().list;
   const std::size_t servers = list.servers.size();
-  if (servers == 1) return true;
   // While it is still the voter, that was the memory of its generation.
   if (status_.voter().get() != &member || !status_.core()->remember(commit)) return false;
+  if (servers == 1) return true;
   listeners_[self_].remembers = commit;
   while (take_answer({})) {
   }

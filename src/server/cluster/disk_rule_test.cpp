@@ -399,6 +399,13 @@ TEST(DiskRule, NoLogGoesOnBelowACommitThatAnyServerRemembers) {
   EXPECT_FALSE(waits_beside(among(0b111), {at.lineage + 1, 1, 1, 1}, restored));
 }
 
+TEST(DiskRule, ALoneServerGoesOnFromNoDiskThatItsMemoryDisproves) {
+  MemberStatus lone = among(0b1);
+  EXPECT_EQ(at_once({lone}).action, kSeed);
+  lone.disproved = true;
+  EXPECT_THAT(at_once({lone}).reason, HasSubstr("run `kestrel recover` on a"));
+}
+
 TEST(DiskRule, ADiskThatItsMemoryDisprovesCountsAsLost) {
   MemberStatus old = among(0b111);
   old.disproved = true;

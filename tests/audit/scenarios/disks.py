@@ -66,6 +66,7 @@ def roll_back_a_lone_server(feed: Feed) -> None:
     for _ in range(2):
         feed.await_answers("terminals restarted")
         feed.shut_down()
+        feed.site.lose_memory(0)
         copy_over(disk.path, feed.site.data(0))
         feed.begin_branch(feed.site, disk)
         feed.await_answers("an old disk")
@@ -115,6 +116,7 @@ def roll_back_every_disk(feed: Feed) -> None:
     for _ in range(2):
         feed.await_answers("terminals restarted")
         feed.shut_down()
+        site.lose_memory(*site.all)
         for server in site.all:
             copy_over(disks.path / str(server), site.data(server))
         feed.begin_branch(site, disks)
