@@ -82,7 +82,7 @@ void OriginDraft::note_correction(const CommandView& command) {
   KeyOrigins origins = of(command.key);
   std::optional<Row> before;
   command.for_each_field([&](FieldIndex field, ValueView value) {
-    if (origins.of(field).kind != Origin::Kind::kFile || !is_printed(field)) return;
+    if (origins.of(field).kind != Origin::Kind::kFile) return;
     if (!before) before = row_of_(command.key);
     const std::uint32_t filed = print_in(schema_, *before, field);
     if (filed != 0 && filed != print_of_view(schema_.fields[field], value))

@@ -33,7 +33,7 @@ class OriginDraft {
   [[nodiscard]] std::size_t size() const { return streams_.keys.size() + new_keys_; }
   /// Whether a load may note something of this key. Most of a large one's keys cost only this.
   [[nodiscard]] bool has_room(std::string_view key, bool may_be_new) const;
-  /// Only those that a valuation reads are worth the memory.
+  /// Of streamed fields, only those that a valuation reads are worth the memory.
   bool is_printed(FieldIndex field);
   void store(std::string_view key, const KeyOrigins& origins);
 

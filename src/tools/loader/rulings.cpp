@@ -61,8 +61,10 @@ std::set<Keep> Rulings::keeps() const {
 }
 
 std::string Rulings::first_of(const FieldSet& fields) const {
-  return in_quotes(
-      file_.schema.fields[*std::ranges::find_if(fields_, [&](FieldIndex it) { return fields[it]; })].name);
+  const auto compared = std::ranges::find_if(fields_, [&](FieldIndex it) { return fields[it]; });
+  std::size_t first = compared == fields_.end() ? 0 : *compared;
+  while (!fields.test(first)) ++first;
+  return in_quotes(file_.schema.fields[first].name);
 }
 
 Ruling Rulings::rule(std::size_t index, const Row& live, Standing standing) {
@@ -175,6 +177,21 @@ FieldSet Rulings::kept_prices(const Case& it) const {
   return kept & prices_;
 }
 
+bool Rulings::may_be_price(FieldIndex field) const {
+  return file_.schema.fields[field].type == FieldType::kDecimal && !terms_[field];
+}
+
+FieldSet Rulings::kept_quotes(const Case& it) const {
+  FieldSet kept;
+  for (std::size_t at = 0; at < file_.schema.fields.size(); ++at) {
+    const auto field = static_cast<FieldIndex>(at);
+    kept[field] = may_be_price(field) && !prices_[field] &&
+                  (!columns_[field] || (it.differing[field] && it.ruling.left[field])) &&
+                  live_fields_.may_be_streamed(it.key, it.origins, field);
+  }
+  return kept;
+}
+
 void Rulings::take_prices(Case& it) const {
   it.ruling.left &= ~(prices_ | price_time_);
   if (kept_prices(it).none() && (it.changing() & prices_).none()) return;
@@ -182,13 +199,12 @@ void Rulings::take_prices(Case& it) const {
     it.ruling.cleared[fields_[at]] = has_value(it.live[at]) && !split_[fields_[at]];
 }
 
-/// A valuation may name any decimal as its price, such as a bid.
 void Rulings::take_whole(Case& it) const {
   take_prices(it);
   it.overrides = true;
   for (std::size_t at = 0; at < file_.schema.fields.size(); ++at) {
     const auto field = static_cast<FieldIndex>(at);
-    if (file_.schema.fields[field].type != FieldType::kDecimal || terms_[field]) continue;
+    if (!may_be_price(field)) continue;
     it.ruling.left.reset(field);
     if (!columns_[field] && live_fields_.may_be_streamed(it.key, it.origins, field))
       it.ruling.cleared.set(field);
@@ -243,7 +259,11 @@ void Rulings::keep_whole(Case& it, Standing standing) {
   // A feed may have no identifier but the name. A new name with the old price is only a new spelling.
   const FieldSet other = other_terms(
       it, standing >= Standing::kMarked || passes_over_news ? terms_ | (name_ & ~it.ruling.left) : terms_);
-  const FieldSet new_terms = (other & ~it.ruling.left) | (passes_over_news ? pending_split(it) : FieldSet());
+  const FieldSet pending =
+      passes_over_news || (it.changing() & prices_).any() ? pending_split(it) : FieldSet();
+  const FieldSet new_terms =
+      (other & ~it.ruling.left) |
+      (passes_over_news || (pending.any() && kept_quotes(it).any()) ? pending : FieldSet());
   const bool is_vouched = overruled_.contains(Check::kTerms);
   if (standing == Standing::kDormant) {
     const bool has_price = std::ranges::any_of(
@@ -252,7 +272,9 @@ void Rulings::keep_whole(Case& it, Standing standing) {
     return;
   }
   if (other.none() && new_terms.none()) return;
-  if (const FieldSet kept = kept_prices(it); new_terms.any() && kept.any()) {
+  FieldSet kept = kept_prices(it);
+  if (kept.none()) kept = kept_quotes(it);
+  if (new_terms.any() && kept.any()) {
     if (overruled_.contains(Check::kStale)) {
       take_whole(it);
     } else if (!is_vouched) {

@@ -56,6 +56,10 @@ class Rulings {
   [[nodiscard]] loads::FieldSet other_terms(const Case& it, const loads::FieldSet& terms) const;
   /// The prices and the previous close that the record would keep, and that are not the row's.
   [[nodiscard]] loads::FieldSet kept_prices(const Case& it) const;
+  /// A valuation may name any decimal but a term as its price, such as a bid.
+  [[nodiscard]] bool may_be_price(FieldIndex field) const;
+  /// Those of such fields outside the rules that a stream may have set, and that the record would keep.
+  [[nodiscard]] loads::FieldSet kept_quotes(const Case& it) const;
   void take_prices(Case& it) const;
   void take_whole(Case& it) const;
   /// Only values that are held already, so that a first tick under the load still stays.

@@ -97,6 +97,29 @@ TEST_F(OneFact, AKeyThatIsTakenWholeKeepsNoOldQuoteThoughOtherTermsAreVouchedFor
   EXPECT_EQ(feed.get("A", "last") + " " + feed.get("A", "bid") + feed.get("A", "ask"), "60 59.5");
 }
 
+TEST_F(OneFact, NewTermsDoNotJoinAStreamedQuoteThoughNoPriceOfTheRulesIsStreamed) {
+  declare("master", "last close bid split");
+  write("bid", "101.5");
+  EXPECT_THAT(refusal_of("60,59,59.5,2020-02-24"), HasSubstr("would keep its 'bid'"));
+  load("60,59,59.5,2020-02-24", {Check::kStale});
+  write("ask", "60.5");
+  load("61,60,60.0,2020-02-24");
+  EXPECT_THAT(refusal_of("31,30,30.0,2021-02-24"), HasSubstr("would keep its 'ask'"));
+  load("31,30,30.0,2021-02-24", {Check::kStale});
+  EXPECT_EQ(feed.get("A", "bid") + feed.get("A", "ask"), "30.0");
+  load("16,15,15.0,2022-02-24");
+}
+
+TEST_F(OneFact, NorDoesTheNewPriceOfASplitThatWasAnnouncedEarlier) {
+  load("100,98,2025-02-27,GBX,,GB01,Acme");
+  write("bid", "101.5");
+  load("100,98,2025-02-27,GBX,,GB01,Acme");
+  feed.pass_days(2);
+  EXPECT_THAT(refusal_of("60,59,2025-02-27,GBX,,GB01,Acme"), HasSubstr("would keep its 'bid'"));
+  load("60,59,2025-02-27,GBX,,GB01,Acme", {Check::kStale});
+  EXPECT_EQ(prices() + feed.get("A", "bid"), "60 59");
+}
+
 TEST_F(OneFact, ASplitThatWasAnnouncedEarlierStillNeedsItsPrice) {
   load("100,98,2025-02-27,GBX,,GB01,Acme");
   write("last", "101");
@@ -237,6 +260,18 @@ TEST_F(OneFact, ACorrectionOutlastsTheFileThatItCorrected) {
   EXPECT_EQ(prices(), "101 98");
   load("102,98,,GBX,,GB01,Acme");
   EXPECT_EQ(prices(), "102 98");
+}
+
+TEST_F(OneFact, SoDoesOneOfAFieldOutsideTheRules) {
+  declare("master", "last bid ask");
+  load("100,99.5,");
+  feed.load("symbol,bid,ask\nA,98.5,101.5\n");
+  feed.restart();
+  load("101,99.5,");
+  EXPECT_EQ(feed.get("A", "bid") + " " + feed.get("A", "ask"), "98.5 101.5");
+  load("101,97.5,");
+  load("101,99.5,");
+  EXPECT_EQ(feed.get("A", "bid") + " " + feed.get("A", "ask"), "99.5 101.5");
 }
 
 TEST_F(OneFact, AFileWhoseColumnsHaveChangedUndoesNoTick) {
