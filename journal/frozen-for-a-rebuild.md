@@ -39,4 +39,4 @@ no bundles, no broadcaster to thaw the feed and no way to take a backup. So the 
 ## What remains
 
 - A rebuild from a file asks nothing of the old servers, so it cannot freeze them. The manual says to stop them first.
-- Bundles of an abandoned rebuild still start, and take the feed over. The command says to delete them, and to change the signing key, which retires them.
+- [Copies of the bundles](bugs/abandoned-rebuild-took-the-feed-over.md) of an abandoned rebuild still start, and take the feed over. The command says to delete them, and to change the signing key, which retires them.

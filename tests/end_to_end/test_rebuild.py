@@ -16,7 +16,9 @@ from rig import programs
 from rig.feed import serial_of
 from terminal_daemon import Daemon
 from test_forgetful_restores import watch
+from test_known_faults import known_fault
 from test_new_histories import assert_encrypted, start
+from test_old_disks import log_of, write_when_able
 from test_seats import install, listed_seats, seats, write_list
 
 
@@ -165,6 +167,28 @@ def test_nothing_changes_between_the_steps_of_a_rebuild_until_it_is_abandoned(ma
     for change in changes:
         command(feed, *change)
     assert client(feed, feed.broadcaster(), "quotes").hget("K0001", "volume") == "100"
+
+
+@pytest.mark.parametrize(
+    "bundles",
+    ["rebuilt", pytest.param("copied", marks=known_fault("nothing tells a copy of the abandonment"))],
+)
+def test_the_bundles_of_an_abandoned_rebuild_do_not_start(make_feed, tmp_path, bundles):
+    old = make_feed()
+    assert rebuild(old, tmp_path, finer_bid).returncode == 0
+    shutil.copytree(tmp_path / "rebuilt", tmp_path / "copied")
+    said = command(old, "rebuild", "--abandon", "--root", old.folder / "root.key").stdout
+    assert f"{tmp_path / 'rebuilt'} no longer start" in said
+    write_when_able(old.servers[0], "K0001", "bid", "2.00")
+    old.kill()
+    (server,) = Feed(tmp_path / bundles).servers
+    server.start()
+    try:
+        wait_until(lambda: server.status().get("ready") or "or a permit" in log_of(server), "its decision")
+        if server.status().get("ready"):
+            pytest.fail("it has taken the feed over without the acknowledged write")
+    finally:
+        server.lose_power()
 
 
 def test_a_rebuild_has_every_write_that_a_publisher_which_never_stopped_was_told_of(make_feed, tmp_path):

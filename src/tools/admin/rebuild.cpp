@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
+#include <sstream>
 
 #include "base/os/file.h"
 #include "base/os/scratch_folder.h"
@@ -13,6 +14,8 @@
 #include "base/record/text.h"
 #include "base/record/time_spelling.h"
 #include "base/record/valued_fields.h"
+#include "server/cluster/log_folder.h"
+#include "server/cluster/permit.h"
 #include "server/store/key_walk.h"
 #include "server/store/store_builder.h"
 #include "terminal/runtime/translate.h"
@@ -27,6 +30,12 @@
 
 namespace kestrel::admin {
 namespace {
+
+constexpr const char* kFingerprint = "fingerprint";
+
+std::string fingerprint_of(const Schema& schema) {
+  return to_hex(as_text(wire::digest_of({as_bytes(schema_to_json(schema))}))).substr(0, 16);
+}
 
 /// The feed knows what has been streamed by the fields' numbers, and what seats may read by the channels'.
 void require_same_places(const Schema& live, const Schema& given) {
@@ -124,6 +133,28 @@ void thaw_after_failure(const settings::ServerConfig& config) try {
   spdlog::warn("the feed may still be frozen, so run `kestrel rebuild --abandon`: {}", error.what());
 }
 
+/// Each of its lines is a folder that a rebuild was to fill.
+std::filesystem::path rebuilds_note(const std::filesystem::path& root_file) {
+  return weakly_canonical(absolute(root_file)).replace_extension("rebuilds");
+}
+
+std::string noted_rebuilds(const std::filesystem::path& root_file) {
+  const std::filesystem::path note = rebuilds_note(root_file);
+  return exists(note) ? std::string(as_text(os::read_file(note))) : "";
+}
+
+/// Takes their permits from the bundles there that would succeed this history. Says whether there were any.
+bool disable_successors(const std::filesystem::path& folder, FeedId feed, Lineage origin) {
+  bool found = false;
+  for (const std::filesystem::path& file : server_files_beside(folder / "root.key", feed)) {
+    const std::filesystem::path log = settings::load_server_config(file).log_folder();
+    if (cluster::permitted_lineage(log) <= origin) continue;
+    cluster::LogFolder(log).drop_permit();
+    found = true;
+  }
+  return found;
+}
+
 /// `word` has only the root key, and the frozen servers give all the rest.
 Rebuilt write_successor(const std::filesystem::path& folder, const settings::ServerConfig& config,
                         OperatorsWord word, std::string_view schema_json) {
@@ -156,6 +187,12 @@ Rebuilt write_successor(const std::filesystem::path& folder, const settings::Ser
 
 }  // namespace
 
+std::string printed_schema(const Schema& live) {
+  nlohmann::ordered_json printed = {{"version", live.version}, {kFingerprint, fingerprint_of(live)}};
+  printed.update(parse_schema_object(schema_to_json(live)));
+  return printed.dump(2);
+}
+
 Schema successor_schema(const Schema& live, std::string_view json, bool has_seats) {
   if (!live.channels.filling().empty()) throw InputError("a channel is still filling: see `kestrel status`");
   Schema schema = with_drop_mark(with_valued_groups(schema_from_json(json)));
@@ -168,6 +205,12 @@ Schema successor_schema(const Schema& live, std::string_view json, bool has_seat
   }
   ++schema.version;
   const nlohmann::ordered_json given = parse_schema_object(json);
+  if (given.contains(kFingerprint) && given[kFingerprint] != fingerprint_of(live)) {
+    throw InputError(
+        "the file was printed from another schema of that version, as before a restore, so it could take "
+        "back "
+        "later changes. Edit what `kestrel schema` prints now");
+  }
   if (!given.contains("valuation")) schema.valuation = live.valuation;
   if (!given.contains("import")) schema.import = live.import;
   schema.releases = live.releases;
@@ -202,6 +245,8 @@ Rebuilt rebuild_feed(const std::filesystem::path& folder, const std::filesystem:
   // What can be refused without the records does not hold up a publisher.
   successor_schema(live_schema(config), schema_json, false);
   ask_own_settings(config, ServerChange(config).list());
+  os::write_file(rebuilds_note(root_file),
+                 as_bytes(noted_rebuilds(root_file) + absolute(folder).string() + "\n"));
 
   const bool was_frozen = set_frozen(config, true);
   try {
@@ -212,13 +257,19 @@ Rebuilt rebuild_feed(const std::filesystem::path& folder, const std::filesystem:
   }
 }
 
-bool abandon_rebuild(const std::filesystem::path& server_file, const std::filesystem::path& root_file) {
+Abandoned abandon_rebuild(const std::filesystem::path& server_file, const std::filesystem::path& root_file) {
   const settings::ServerConfig config = settings::load_server_config(server_file);
   root_of(config, root_file);
   const auto certifier = config.tls ? std::optional(certifier_beside(root_file, *config.tls)) : std::nullopt;
-  const bool was_frozen = set_frozen(config, false);
+  Abandoned abandoned;
+  const Lineage origin = live_seats(config).lineage.origin;
+  std::istringstream folders(noted_rebuilds(root_file));
+  for (std::string folder; std::getline(folders, folder);) {
+    if (disable_successors(folder, config.feed, origin)) abandoned.disabled.emplace_back(folder);
+  }
+  abandoned.was_frozen = set_frozen(config, false);
   if (certifier) certifier->save_renewal();  // The rebuild has noted its own servers' authority there.
-  return was_frozen;
+  return abandoned;
 }
 
 }  // namespace kestrel::admin

@@ -11,6 +11,9 @@ struct Rebuilt {
   std::string lines;  ///< For the operator.
 };
 
+/// What `kestrel schema` prints. It has a fingerprint, since a restore gives versions out again.
+std::string printed_schema(const Schema& live);
+
 /// That schema.json, with all of the live schema that such a file does not give. Throws InputError for a
 /// change that a rebuild cannot make, or a file that was printed before the feed's last change.
 Schema successor_schema(const Schema& live, std::string_view json, bool has_seats);
@@ -25,7 +28,12 @@ checkpoint::Checkpoint successor_of(checkpoint::Checkpoint live, const Schema& s
 /// it was.
 Rebuilt rebuild_feed(const std::filesystem::path& folder, const std::filesystem::path& server_file,
                      const std::filesystem::path& root_file, std::string_view schema_json);
-/// Lets the feed go on as it is, and says whether a rebuild had frozen it.
-bool abandon_rebuild(const std::filesystem::path& server_file, const std::filesystem::path& root_file);
+
+struct Abandoned {
+  bool was_frozen = false;
+  std::vector<std::filesystem::path> disabled;  ///< The folders whose bundles no longer start.
+};
+/// Lets the feed go on as it is, once the bundles that are still where a rebuild wrote them cannot start.
+Abandoned abandon_rebuild(const std::filesystem::path& server_file, const std::filesystem::path& root_file);
 
 }  // namespace kestrel::admin

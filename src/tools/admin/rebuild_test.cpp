@@ -86,6 +86,16 @@ TEST(Successor, HasEveryPartOfTheSchemaThatItsFileDoesNotGive) {
               testing::ThrowsMessage<InputError>(testing::HasSubstr("could take back later changes")));
 }
 
+TEST(Successor, TakesNoFileOfAVersionThatARestoreHasGivenOutAgain) {
+  Schema discarded = with_drop_mark(schema_with_expiry("int"));
+  Schema live = discarded;
+  discarded.valuation = R"({"price":["expiry"],"default_multiplier":1})";
+  live.valuation = R"({"price":["expiry"],"default_multiplier":100})";
+  EXPECT_EQ(successor_schema(live, printed_schema(live), false).valuation, live.valuation);
+  EXPECT_THAT([&] { successor_schema(live, printed_schema(discarded), false); },
+              testing::ThrowsMessage<InputError>(testing::HasSubstr("could take back later changes")));
+}
+
 TEST(Successor, LosesNoLeadingZero) {
   const Schema counted = schema_with_expiry("int");
   EXPECT_THROW(successor_of(feed_with_expiry("007"), counted), InputError);

@@ -34,10 +34,13 @@ struct Rebuild {
   }
 
   [[nodiscard]] int abandon() const {
+    const admin::Abandoned abandoned = admin::abandon_rebuild(server_file, root_file);
+    for (const std::filesystem::path& each : abandoned.disabled)
+      fmt::print("The bundles in {} no longer start.\n", each.string());
     fmt::print("{}\n",
-               admin::abandon_rebuild(server_file, root_file)
-                   ? "The feed goes on. Delete the rebuild's bundles, since they lack all later changes, and "
-                     "change the signing key, which retires them."
+               abandoned.was_frozen
+                   ? "The feed goes on. Delete the rebuild's bundles and every copy of them, since they "
+                     "lack all later changes, and change the signing key, which retires them."
                    : "No rebuild had frozen the feed.");
     return 0;
   }

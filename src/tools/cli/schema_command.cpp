@@ -5,6 +5,7 @@
 
 #include "base/os/file.h"
 #include "tools/admin/operator_calls.h"
+#include "tools/admin/rebuild.h"
 #include "tools/admin/revised_schema.h"
 #include "tools/cli/subcommand.h"
 #include "tools/drafting/price_terms.h"
@@ -39,7 +40,7 @@ struct ShowOrRevise {
   [[nodiscard]] int run() const {
     const settings::ServerConfig config = settings::load_server_config(config_file);
     if (schema_file.empty() && multiplier.empty()) {
-      fmt::print("{}\n", schema_to_json(admin::live_schema(config)));
+      fmt::print("{}\n", admin::printed_schema(admin::live_schema(config)));
       return 0;
     }
     const std::string json(multiplier.empty() ? as_text(os::read_file(schema_file)) : "");
