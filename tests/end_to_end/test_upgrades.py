@@ -14,6 +14,7 @@ from lines import carrying_air, terminal_on
 from rig import programs
 from terminal_daemon import Daemon
 from test_files import file_at, lossy_line, sending
+from test_server_machine_faults import with_wall_clock
 
 # A packet of format 5, after its checksum.
 OTHER_FORMAT = bytes.fromhex("c8ea79f7") + b"\5" + bytes(20)
@@ -175,6 +176,19 @@ def test_a_withdrawn_release_is_not_installed_and_a_restart_does_not_offer_it(ma
         with sending(feed, good, *signing):
             site.await_file(good)
         assert site.upgrade().returncode == 0 and site.release() == later_release(1)
+
+
+def test_a_signing_that_was_refused_for_its_time_is_withdrawn_by_its_correction(make_feed, tmp_path):
+    feed = make_feed(rate=8_000_000)
+    signing = ["--root", feed.folder / "root.key", "--release"]
+    bad, good = package(tmp_path, later_release(2)), package(tmp_path, later_release(1))
+    (tmp_path / "offset").write_text("+1d")
+    programs.run(*with_wall_clock(tmp_path / "offset"), programs.KESTREL, "files", "sign", bad, *signing)
+    command = "files", "send", bad, "--config", feed.servers[0].config
+    assert "ahead of the feed's time" in kestrel(*command, check=False).stderr
+    with sending(feed, good, *signing), Site(feed, tmp_path, feed.terminal_config) as site:
+        site.await_file(good)
+    assert "has withdrawn this release" in kestrel(*command, check=False).stderr
 
 
 def test_nothing_is_installed_where_another_user_could_replace_it(make_feed, tmp_path):

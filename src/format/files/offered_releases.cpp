@@ -17,10 +17,31 @@ auto in_place_of(const Manifest& manifest) {
   };
 }
 
+using Refusal = OfferedRelease::Refusal;
+
 auto same_as(const Manifest& manifest) {
   return [&](const OfferedRelease& each) {
-    return in_place_of(manifest)(each) && each.digest == manifest.digest;
+    return in_place_of(manifest)(each) && each.digest == manifest.digest && each.refusal == Refusal::kNone;
   };
+}
+
+auto refusal_of(const Manifest& manifest) {
+  return [&](const OfferedRelease& each) {
+    return in_place_of(manifest)(each) && each.digest == manifest.digest &&
+           each.signed_at == manifest.signed_at && each.refusal != Refusal::kNone;
+  };
+}
+
+OfferedRelease entry_of(const Manifest& manifest) {
+  const Release& release = manifest.release.value();
+  return {release.architecture, release.air_format, manifest.digest, manifest.signed_at};
+}
+
+Schema with_withdrawn(Schema schema, OfferedReleases withdrawn) {
+  if (withdrawn.size() > kMostWithdrawn) withdrawn.erase(withdrawn.begin());
+  schema.withdrawn_releases = offered_text(withdrawn);
+  check_schema(schema);
+  return schema;
 }
 
 /// As in the daemon's other replies, such a number is a text.
@@ -33,6 +54,7 @@ OfferedRelease offered_from(const nlohmann::json& json) {
   const std::string digest = from_hex(json.at("sha256").get<std::string>());
   if (digest.size() != offered.digest.size()) throw InputError("a release's hash has the wrong length");
   std::ranges::copy(digest, offered.digest.begin());
+  offered.refusal = json.value("refusal", Refusal::kNone);
   return offered;
 }
 
@@ -54,6 +76,7 @@ std::string offered_text(const OfferedReleases& offered) {
                    {"air_format", each.air_format},
                    {"sha256", to_hex(as_text(each.digest))},
                    {"signed_ns", std::to_string(each.signed_at.time_since_epoch().count())}});
+    if (each.refusal != Refusal::kNone) all.back()["refusal"] = each.refusal;
   }
   return all.dump();
 }
@@ -70,25 +93,33 @@ Schema offering(Schema schema, const Manifest& release, FeedTime now) {
   OfferedReleases withdrawn = parse_offered(schema.withdrawn_releases);
   const auto own = std::ranges::find_if(withdrawn, same_as(release));
   const auto present = std::ranges::find_if(offered, in_place_of(release));
+  const auto refused = std::ranges::find_if(withdrawn, refusal_of(release));
   if ((own != withdrawn.end() && release.signed_at <= own->signed_at) ||
+      (refused != withdrawn.end() && refused->refusal == Refusal::kReplaced) ||
       (present != offered.end() && release.signed_at < present->signed_at && present->signed_at <= now)) {
     throw WithdrawnRelease(
         "a later signing has withdrawn this release. To offer it again, run `kestrel files sign --release`, "
-        "and "
-        "send it without --root");
+        "and send it without --root");
   }
-  if (own != withdrawn.end()) withdrawn.erase(own);
+  std::erase_if(withdrawn, same_as(release));
+  std::erase_if(withdrawn, refusal_of(release));
+  for (OfferedRelease& each : withdrawn) {
+    if (each.refusal == Refusal::kEarly && in_place_of(release)(each)) each.refusal = Refusal::kReplaced;
+  }
   if (present != offered.end()) {
     withdrawn.emplace_back(*present).signed_at = std::max(present->signed_at, now);
-    if (withdrawn.size() > kMostWithdrawn) withdrawn.erase(withdrawn.begin());
     offered.erase(present);
   }
-  const Release& named = release.release.value();
-  offered.push_back({named.architecture, named.air_format, release.digest, release.signed_at});
+  offered.push_back(entry_of(release));
   schema.releases = offered_text(offered);
-  schema.withdrawn_releases = offered_text(withdrawn);
-  check_schema(schema);
-  return schema;
+  return with_withdrawn(std::move(schema), std::move(withdrawn));
+}
+
+Schema noting_refusal(Schema schema, const Manifest& release) {
+  OfferedReleases withdrawn = parse_offered(schema.withdrawn_releases);
+  if (std::ranges::any_of(withdrawn, refusal_of(release))) return schema;
+  withdrawn.emplace_back(entry_of(release)).refusal = Refusal::kEarly;
+  return with_withdrawn(std::move(schema), std::move(withdrawn));
 }
 
 std::optional<FeedTime> known_signing(const Schema& schema, const Manifest& release) {

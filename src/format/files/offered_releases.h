@@ -15,6 +15,13 @@ struct OfferedRelease {
   std::uint8_t air_format = 0;
   wire::Digest digest{};
   FeedTime signed_at;
+  /// Only among the withdrawn: this one signing was refused, since its time was still to come.
+  enum class Refusal : std::uint8_t {
+    kNone,
+    kEarly,
+    kReplaced,  ///< Another has been offered since, whose time may be the earlier of the two.
+  };
+  Refusal refusal = Refusal::kNone;
 
   bool operator==(const OfferedRelease&) const = default;
 };
@@ -39,6 +46,8 @@ class WithdrawnRelease : public InputError {
 /// The schema with that release on offer. Throws WithdrawnRelease if it was signed before what has replaced
 /// it.
 Schema offering(Schema schema, const Manifest& release, FeedTime now);
+/// The schema with a note that this signing has been refused for its future time.
+Schema noting_refusal(Schema schema, const Manifest& release);
 /// A time of signing that changes nothing for that package, if the feed offers it or has withdrawn it.
 std::optional<FeedTime> known_signing(const Schema& schema, const Manifest& release);
 

@@ -4,7 +4,6 @@
 
 #include <random>
 
-#include "expected_failure.h"
 #include "format/files/carousel.h"
 
 namespace kestrel::files {
@@ -75,15 +74,31 @@ TEST_F(Offers, ChangeOnlyByANewSigningHoweverSendersRestart) {
 TEST_F(Offers, RefuseAFastSigningThatTheOperatorHasSinceReplaced) {
   Manifest refused = signed_now(1);
   refused.signed_at += 25s;
+  schema_ = noting_refusal(schema_, refused);
   const Manifest correction = signed_now(2);
   offer(correction);
+  schema_ = noting_refusal(schema_, refused);
   now_ += 25s;
-  offer(refused);  // Its command is run again.
-  expect_failure("is replaced", [&] { EXPECT_EQ(standing(correction), kOffered) << "is replaced"; });
+  EXPECT_THROW(offer(refused), WithdrawnRelease);  // Its command is run again.
+  EXPECT_EQ(standing(correction), kOffered);
+}
+
+TEST_F(Offers, TakeARefusedSigningThatNothingHasReplacedAndAnyOtherOfItsPackage) {
+  Manifest refused = signed_now(1);
+  refused.signed_at += 25s;
+  schema_ = noting_refusal(schema_, refused);
+  EXPECT_EQ(known_signing(schema_, refused), std::nullopt);
+  offer(signed_now(2, "arm64"));
+  EXPECT_NO_THROW(offering(schema_, refused, now_ + 25s));
+  offer(signed_now(2));
+  offer(signed_now(1));
+  EXPECT_EQ(standing(refused), kOffered);
 }
 
 TEST_F(Offers, GoOnForEver) {
   for (std::uint8_t content = 0; content < 200; ++content) offer(signed_now(content));
+  for (std::uint8_t content = 0; content < 200; ++content)
+    schema_ = noting_refusal(schema_, signed_now(content));
   EXPECT_EQ(standing(signed_now(199)), kOffered);
 }
 

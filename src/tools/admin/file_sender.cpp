@@ -122,6 +122,8 @@ class FileSender {
     const files::Manifest manifest =
         naming_file(path, [&] { return files::checked_manifest(signing, trust); });
     std::ignore = offering(manifest, live, now);
+    if (manifest.release && manifest.signed_at > now && !offer_.allows_future)
+      change_schema(config_, [&](const Schema& schema) { return files::noting_refusal(schema, manifest); });
     naming_file(path, [&] {
       for (const File& other : files_) {
         if (&other != &file && other.manifest) refuse_together(manifest, *other.manifest);
