@@ -8,4 +8,8 @@
 
 **Cost.** A price that was adjusted on the evening before is not used until the share next trades.
 
+**Left.** Without a `price_time`, nothing on air says which side of the split a price is from. Two cures were reasoned, and neither was built.
+Stopping the position for the split's whole day would stop right prices too, and still miss a share that does not trade on that day. Having a load hold an announced date back
+would hide the split from holdings that allow for it, with the same wrong total. `Splits.StopAPriceFromBeforeThemThoughTheFeedDatesNoPrice` is an expected failure.
+
 **Test.** `Splits.StopAPriceThatIsOlderThanThey`.

@@ -13,4 +13,7 @@ the later list in the answers that it got. `ServerChange` follows that list.
 
 **Fix.** `Restoration::ask_servers` follows the latest list that any answer has. The same case then passed, in one run.
 
+**Left.** If every disk that the restore reaches is empty and the backup is older than the addition, nothing names the added servers. No cure was built.
+The command could only ask the operator to vouch for the list, at every restore on empty disks. `test_a_restore_on_the_only_disk_counts_the_servers_that_were_added_after_its_backup` is an expected failure.
+
 **Test.** `test_a_restore_on_an_empty_disk_counts_the_added_servers` fails without that.

@@ -11,6 +11,7 @@ import redis
 from harness import KESTREL, RECORDS, Server, kestrel, wait_until
 from rig.programs import run, running
 from rig.sites import joined_sites
+from test_known_faults import known_fault
 from test_server_machine_faults import with_wall_clock
 
 
@@ -128,6 +129,22 @@ def test_a_restore_on_an_empty_disk_counts_the_added_servers(make_feed, tmp_path
     emptied.stop()
     shutil.rmtree(emptied.data)
     assert "s4 gives up" in command(emptied, "restore", tmp_path / "backup", "--dry-run").stdout
+
+
+@known_fault("no disk that it reaches knows of them")
+def test_a_restore_on_the_only_disk_counts_the_servers_that_were_added_after_its_backup(make_feed, tmp_path):
+    feed = make_feed(servers=3)
+    first = feed.servers[0]
+    command(first, "backup", tmp_path / "backup")
+    bundle = feed.folder / "s4"
+    command(first, "server", "add", "s4", "--host", first.host, "--port", first.port + 30, "--out", bundle)
+    feed.servers.append(Server(bundle))
+    feed.start().kill()
+    restore = "restore", tmp_path / "backup", "--confirm-off", "s2,s3", "--dry-run"
+    assert "no answer from s4" in command(first, *restore, check=False).stderr, "while its disk knows"
+    shutil.rmtree(first.data)
+    if command(first, *restore, check=False).returncode == 0:
+        pytest.fail("it would go ahead without a word of s4")
 
 
 def test_a_restore_keeps_a_server_whose_popularity_file_was_refused(make_feed, tmp_path):

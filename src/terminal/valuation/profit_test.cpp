@@ -5,6 +5,7 @@
 
 #include "base/record/basics.h"
 #include "base/record/utc_text.h"
+#include "expected_failure.h"
 #include "terminal/valuation/holdings_date.h"
 #include "terminal/valuation/reader.h"
 #include "terminal/valuation/valuation.h"
@@ -262,6 +263,23 @@ TEST(Splits, StopAPriceThatIsOlderThanThey) {
   EXPECT_FALSE(is_valued("2030-01-31T08:59:59Z", "2030-01-31T09:00:00Z"));
   EXPECT_TRUE(is_valued("2030-01-31T09:00:00Z", "2030-01-31"));
   EXPECT_TRUE(is_valued("2030-01-31T09:00:00Z", "2030-01-31T09:00:00.5Z"));
+}
+
+TEST(Splits, StopAPriceFromBeforeThemThoughTheFeedDatesNoPrice) {
+  using Type = FieldInfo::Type;
+  const FeedInfo info{
+      1, {{"last", Type::kInt}, {"split", Type::kTimestamp}}, R"({"price": "last", "action_date": "split"})"};
+  const auto portfolio =
+      std::make_shared<Portfolio>(Portfolio{.holdings = {{.key = "A"}}, .basis = Basis::kStandard});
+  Answer answer{.fields = info.fields, .records = {{"A", true, {5, Profits::time_of("2030-01-31")}}}};
+  const auto is_valued_on = [&](const char* day, const char* as_of) {
+    answer.stamp.time = Profits::time_of(day);
+    return !value_portfolio(portfolio, pricing_rules(info), answer, "", HoldingsDate(as_of)).partial();
+  };
+  ASSERT_FALSE(is_valued_on("2030-02-02", "2030-01-29")) << "holdings from before it are still stopped";
+  expect_failure("has not traded", [&] {
+    EXPECT_FALSE(is_valued_on("2030-02-02", "2030-02-01")) << "the share has not traded since";
+  });
 }
 
 TEST_F(Profits, EveryItemOfTheDateCounts) {
