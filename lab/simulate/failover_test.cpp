@@ -353,6 +353,50 @@ TEST(FailoverSimulation, StallsOfTheLogOrOfOneVersionCauseNoTakeover) {
   });
 }
 
+/// Each server is stalled by itself, for a fifth of the time.
+void run_with_stalls(Cluster& cluster, Duration span) {
+  constexpr Duration kLongestCalm = 3600ms;
+  std::vector<Time> due(cluster.machines.size());
+  for (Time& first : due) first = cluster.now + cluster.dice.up_to(kLongestCalm);
+  for (const Time end = cluster.now + span; cluster.now < end; cluster.run(cluster.step)) {
+    for (std::size_t server = 0; server < due.size(); ++server) {
+      if (cluster.now < due[server]) continue;
+      cluster.machines[server].paused_until = cluster.now + cluster.between(200ms, 700ms);
+      due[server] = cluster.machines[server].paused_until + cluster.dice.up_to(kLongestCalm);
+    }
+  }
+}
+
+TEST(FailoverSimulation, ServersThatAllStallDoNotHandTheAirRoundAndStillReplaceALostOne) {
+  const std::vector<std::pair<std::function<void(Cluster&)>, Duration>> losses = {
+      {[](Cluster& cluster) { cluster.sender().dead_until = kForEver; }, 700ms},
+      {[](Cluster& cluster) { cluster.machines.isolate(cluster.broadcaster(), kForEver); }, 700ms},
+      {[](Cluster& cluster) { cluster.sender().paused_until = kForEver; }, 1400ms}};
+  for_seeds(2, {}, [&](Cluster& cluster) {
+    run_with_stalls(cluster, 20s);
+    EXPECT_LE(cluster.epoch(), 2);
+    for (const auto& [lose, most] : losses) {
+      cluster.heal();
+      cluster.run(3s);
+      cluster.log.move_leader(cluster.broadcaster() + 1);
+      lose(cluster);
+      EXPECT_LT(cluster.run_until_replaced() + kLinkDelay, most);
+      cluster.run(1s);
+    }
+  });
+}
+
+TEST(FailoverSimulation, TheAirLeavesTheOnlyServerThatStalls) {
+  for_seeds(1, {}, [](Cluster& cluster) {
+    Troubles& sick = cluster.sender();
+    for (const Duration stall : {200ms, 200ms, 700ms, 700ms}) {
+      sick.paused_until = cluster.now + stall;
+      cluster.run(2s);
+    }
+    EXPECT_EQ(cluster.epoch(), 2);
+  });
+}
+
 TEST(FailoverSimulation, MonitorsThatWaitForAProcessorCauseNoTakeover) {
   for_seeds(1, {}, [](Cluster& cluster) {
     for (int round = 0; round < 5; ++round) {

@@ -214,6 +214,7 @@ void SimulatedServer::listen(Time now) {
     next_listen_ = now_ + 50ms;
   }
   send_heartbeats();
+  knock();
   if (!wakes(parts_.forwarder.news_wakeup(), next_settle_)) return;
   parts_.forwarder.settle(clock());
   next_settle_ = now_ + sequencer::kHeartbeatInterval;
@@ -241,6 +242,15 @@ void SimulatedServer::send_heartbeats() {
     if (!heartbeat) heartbeat = peers::decode_heartbeat(encode_heartbeat(parts_.own_heartbeat(gauges())));
     ask(to, [sent = *heartbeat](SimulatedServer& peer) { peer.parts_.take_heartbeat(sent, peer.clock()); });
   }
+}
+
+void SimulatedServer::knock() {
+  const auto silence = parts_.silent_broadcaster(clock());
+  if (!silence) return;
+  const std::size_t to = server_index(silence->server);
+  parts_.peers.note_knock(silence->server, silence->since,
+                          room_.servers[to] && room_.machines.reaches(index_, to, now_) &&
+                              room_.machines.reaches(to, index_, now_));
 }
 
 void SimulatedServer::forward_batches() {

@@ -78,6 +78,7 @@ class SimulatedServer {
   void forward_batches();
   bool deliver(const sequencer::ForwardRequest& request, std::size_t to);
   void send_heartbeats();
+  void knock();
   /// Runs `message` on that server, at once or when it wakes. Says whether the answer came in time.
   bool ask(std::size_t to, std::function<void(SimulatedServer&)> message);
 

@@ -63,6 +63,14 @@ struct SharedParts {
   [[nodiscard]] peers::Heartbeat own_heartbeat(const Gauges& gauges) const;
   /// The recent heartbeats of this server's lineage, with its own last.
   [[nodiscard]] std::vector<peers::Heartbeat> heartbeats(const Gauges& gauges) const;
+  struct Silence {
+    std::string server;
+    Instant since;  ///< Its last heartbeat.
+    bool operator==(const Silence&) const = default;
+  };
+  /// The broadcaster, if half of its lease has passed and a heartbeat is overdue. It is then to be knocked
+  /// at.
+  [[nodiscard]] std::optional<Silence> silent_broadcaster(Instant now) const;
 
   const settings::ServerConfig& config;
   ForEach for_each;

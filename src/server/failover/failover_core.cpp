@@ -20,10 +20,25 @@ constexpr Duration kNewcomerSpan = 20s;
 /// Steps this far apart show that this server was held up, and perhaps the broadcaster's machine with it.
 constexpr Duration kOverslept = 200ms;
 constexpr Duration kWaitAfterOversleeping = 150ms;
+/// A stall may be this many times as long as the longest that has been seen.
+constexpr int kStallMargin = 3;
 
+/// How long a successor has lately been seen to stall. This server's own stalls show in every peer's gaps.
+/// Those of the holder alone are a reason to replace it, so they count only if there is no other peer.
+Duration stall_of_successors(const Observation& seen, const ServerView& holder) {
+  std::optional<Duration> longest;
+  for (const ServerView& peer : seen.peers) {
+    if (&peer != &holder) longest = std::max(longest.value_or(Duration()), peer.longest_gap);
+  }
+  return std::max(longest.value_or(holder.longest_gap) - sequencer::kHeartbeatInterval, Duration::zero());
+}
+
+/// Whether the broadcaster only waits for its disk, a large batch or a processor, as a successor would.
 bool holds_on(const Observation& seen, const std::string& holder) {
   const auto peer = std::ranges::find(seen.peers, holder, &ServerView::name);
-  return peer != seen.peers.end() && peer->broadcasting && peer->age < sequencer::kHeartbeatFreshness;
+  if (peer == seen.peers.end() || !peer->broadcasting) return false;
+  const Duration stall = peer->answers_knock ? kStallMargin * stall_of_successors(seen, *peer) : Duration();
+  return peer->age < sequencer::kHeartbeatFreshness + stall;
 }
 
 }  // namespace
@@ -120,7 +135,6 @@ Effects FailoverCore::step_as_standby(const Observation& seen, Instant now) {
 
 Instant FailoverCore::claim_due(const Observation& seen) const {
   if (named_) return last_sign_of_life_;
-  // A broadcaster that still answers is waiting for its disk or for a large batch, as a successor would.
   const Duration wait = std::max(lease_of_last_, holds_on(seen, holder_) ? sequencer::kStallPatience : 0s);
   const std::vector<std::string> order = servers_after(settings_.servers, holder_);
   auto turn = std::ranges::find(order, settings_.self) - order.begin();

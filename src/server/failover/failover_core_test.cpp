@@ -167,6 +167,23 @@ TEST_F(FailoverCoreTest, WaitsLongerOnlyWhileTheBroadcasterStillAnswers) {
   EXPECT_EQ(time_to_claim(), 300ms);
 }
 
+TEST_F(FailoverCoreTest, WaitsForAStalledBroadcasterOnlyIfItIsStillThereAndASuccessorStallsToo) {
+  const auto wait = [&](bool answers_knock, Duration own_gap, Duration others_gap) {
+    seen.peers[0] = {.name = "a", .age = 600ms, .ready = true, .broadcasting = true};
+    seen.peers[0].answers_knock = answers_knock;
+    seen.peers[0].longest_gap = own_gap;
+    if (seen.peers.size() > 1) seen.peers[1].longest_gap = others_gap;
+    apply(1, "a");
+    return time_to_claim();
+  };
+  EXPECT_EQ(wait(true, 100ms, 400ms), 1s);
+  EXPECT_EQ(wait(false, 400ms, 400ms), 300ms) << "it has ended, or its machine is lost";
+  EXPECT_EQ(wait(true, 900ms, 100ms), 300ms) << "it alone stalls";
+  EXPECT_EQ(wait(true, 200ms, 200ms), 300ms) << "this stall is far longer than any before";
+  seen.peers.pop_back();
+  EXPECT_EQ(wait(true, 400ms, {}), 1s) << "the gap may have been this server's own stall";
+}
+
 TEST_F(FailoverCoreTest, NeverClaimsWhileUnreadyOrLeavingOrBehindTheLog) {
   for (bool* flag : {&seen.self.ready, &seen.leaving, &seen.log_has_news}) {
     *flag = !*flag;

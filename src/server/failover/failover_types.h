@@ -37,7 +37,9 @@ struct ServerView {
   Duration monitor_lag{};  ///< As of that heartbeat.
   bool at_another_site = false;
   Survey survey;
-  Duration apply_time{};  ///< Of an entry, lately.
+  Duration apply_time{};       ///< Of an entry, lately.
+  Duration longest_gap{};      ///< Between two of its heartbeats, lately.
+  bool answers_knock = false;  ///< It has fallen silent, but its process is still there.
 
   [[nodiscard]] bool may_take_over() const { return ready && survey.has_uplink; }
 };

@@ -7,6 +7,7 @@
 #include "base/os/huge_pages.h"
 #include "base/record/version_pace.h"
 #include "server/node/saved_models.h"
+#include "server/peers/knock.h"
 #include "server/sequencer/timing.h"
 
 namespace kestrel::node {
@@ -117,6 +118,22 @@ void send_heartbeats(NodeContext& node, const std::string& name, peers::PeerClie
   }
 }
 
+void knock_at_silent_broadcaster(NodeContext& node, const std::stop_token& stop) {
+  constexpr Duration kInterval = std::chrono::milliseconds(20);
+  pthread_setname_np(pthread_self(), "kestrel-knock");
+  while (!os::stopped_during(kInterval, stop)) {
+    const auto silence = node.silent_broadcaster(os::local_now());
+    if (!silence) continue;
+    const auto server = config::find_server(node.config.current_servers(), silence->server);
+    if (!server) continue;
+    const peers::Knock knock({server->host, server->peer_port});
+    do {
+      node.peers.note_knock(silence->server, silence->since, knock.is_answered());
+    } while (!os::stopped_during(kInterval, stop) && node.silent_broadcaster(os::local_now()) == silence);
+    node.peers.note_knock(silence->server, silence->since, false);
+  }
+}
+
 void save_what_was_heard(NodeContext& node, const std::stop_token& stop) {
   for (; !stop.stop_requested(); os::pause(stop, sequencer::kHeartbeatLifetime)) {
     node.highest_air.save();
@@ -149,6 +166,7 @@ BackgroundTasks::BackgroundTasks(NodeContext& node)
   threads_.emplace_back([&node](const std::stop_token& stop) { make_packets(node, stop); });
   threads_.emplace_back([&node](const std::stop_token& stop) { keep_store_in_huge_pages(node, stop); });
   threads_.emplace_back([&node](const std::stop_token& stop) { settle_batches(node.forwarder, stop); });
+  threads_.emplace_back([&node](const std::stop_token& stop) { knock_at_silent_broadcaster(node, stop); });
   threads_.emplace_back([&node](const std::stop_token& stop) { save_what_was_heard(node, stop); });
   threads_.emplace_back([&node](const std::stop_token& stop) { keep_models_saved(node, stop); });
 }

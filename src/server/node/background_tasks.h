@@ -1,5 +1,5 @@
-// The server's recurring work: sending heartbeats, forwarding and answering batches, making packets, saving
-// the highest air heard and the models, and keeping the store in huge pages.
+// The server's recurring work: sending heartbeats, knocking at a silent broadcaster, forwarding and answering
+// batches, making packets, saving the highest air heard and the models, and keeping the store in huge pages.
 #pragma once
 
 #include "server/node/node_context.h"

@@ -117,7 +117,19 @@ Heartbeat decode_heartbeat(ByteView bytes) {
 void Peers::receive(Heartbeat heartbeat, Instant now) {
   const std::scoped_lock lock(mutex_);
   auto& latest = latest_[heartbeat.name];
+  HeartbeatGaps& gaps = gaps_[heartbeat.name];
+  // A server that was starting, or was out of touch for longer than any standby waits, had not just stalled.
+  const Duration gap = now - latest.second;
+  if (latest.first.ready && heartbeat.ready && gap <= sequencer::kStallPatience) gaps.note(gap, now);
+  heartbeat.longest_gap = gaps.longest();
   latest = {std::move(heartbeat), now};
+}
+
+void Peers::note_knock(const std::string& server, Instant heard, bool is_answered) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = latest_.find(server);
+  if (found != latest_.end() && found->second.second == heard)
+    found->second.first.answers_knock = is_answered;
 }
 
 std::optional<Instant> Peers::last_heard(const std::string& server) const {

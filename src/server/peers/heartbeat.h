@@ -9,6 +9,7 @@
 #include "server/failover/reach.h"
 #include "server/failover/survey.h"
 #include "server/peers/air_rank.h"
+#include "server/peers/heartbeat_gaps.h"
 #include "server/sequencer/delivery_watermark.h"
 
 namespace kestrel::peers {
@@ -41,7 +42,11 @@ struct Heartbeat {
   std::uint64_t origin = 0;        ///< By which entries name its batches.
   ByChannel<Version> delivered{};  ///< It knows that every destination has vouched for the air this far.
   Duration apply_time{};           ///< Of an entry, lately.
-  Duration age{};                  ///< Not sent. Peers::live fills it in.
+
+  // These are not sent. Peers fills them in.
+  Duration age{};
+  Duration longest_gap{};      ///< Between two of its heartbeats, lately.
+  bool answers_knock = false;  ///< It has fallen silent since this one, but its process is still there.
 
   bool operator==(const Heartbeat&) const = default;
 };
@@ -57,6 +62,8 @@ class Peers {
   /// Those that are recent, with their clocks moved on to `now`.
   [[nodiscard]] std::vector<Heartbeat> live(Instant now) const;
   [[nodiscard]] std::optional<Instant> last_heard(const std::string& server) const;
+  /// For a knock that was made after that server's heartbeat of the time `heard`, and before its next.
+  void note_knock(const std::string& server, Instant heard, bool is_answered);
   /// For when there is news for that server. It lasts as long as this object.
   os::Wakeup& wakeup_for(const std::string& server);
   /// There is news for each server whose origin passes that test.
@@ -65,6 +72,7 @@ class Peers {
  private:
   mutable std::mutex mutex_;
   std::map<std::string, std::pair<Heartbeat, Instant>> latest_;
+  std::map<std::string, HeartbeatGaps> gaps_;
   std::map<std::string, os::Wakeup> wakeups_;
 };
 
