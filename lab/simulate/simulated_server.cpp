@@ -59,6 +59,7 @@ engine::Gauges SimulatedServer::gauges() const {
           .checkpoint = held_,
           .writing_checkpoint = writing_.has_value(),
           .log_reachable = true,
+          .commit_timed_at = clock(commit_timed_at_),
           .commit_time = commit_time_,
           .quota_used = static_cast<double>(room_.log.bytes()) / kLogQuotaBytes};
 }
@@ -68,7 +69,10 @@ void SimulatedServer::work(Time now, const uplink::Transmitter::Send& send) {
   transmit(send);  // First, so that a deposed sender wakes before it learns the news.
   if (!troubles().runs(now)) return;
   for (const auto& message : std::exchange(mailbox_, {})) message(*this);
-  if (room_.log.serves(index_)) commit_time_ = room_.log.commit_time(index_);
+  if (room_.log.serves(index_)) {
+    commit_time_ = room_.log.commit_time(index_);
+    commit_timed_at_ = now_;
+  }
   if (writing_ && now_ >= writing_->first)
     keep(written_and_read(std::exchange(writing_, std::nullopt)->second));
   run_jobs();

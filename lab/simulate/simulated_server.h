@@ -100,6 +100,7 @@ class SimulatedServer {
   bool reload_due_ = false;  ///< Its thread waits for the outcome of a commit.
   Time applying_until_{};
   Duration commit_time_{};
+  Time commit_timed_at_{};
   std::optional<engine::HeldCheckpoint> held_;
   std::optional<std::pair<Time, checkpoint::Snapshot>> writing_;
 

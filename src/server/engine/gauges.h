@@ -24,6 +24,7 @@ struct Gauges {
   std::optional<HeldCheckpoint> checkpoint;
   bool writing_checkpoint = false;
   bool log_reachable = false;  ///< These are as etcd_log::ReplicatedLog gives them.
+  Instant commit_timed_at;     ///< It is read first, so that an older figure never passes for a newer one.
   Duration commit_time{};
   double quota_used = 0;
   std::uint64_t log_memory_bytes = 0;

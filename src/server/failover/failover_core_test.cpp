@@ -387,6 +387,20 @@ TEST_F(FailoverCoreTest, ASlowBroadcasterHandsOverOnlyToAQuickServer) {
   EXPECT_EQ(next_entry().successor, "a");
 }
 
+TEST_F(FailoverCoreTest, ASlowBroadcasterHandsOverOnlyToAServerThatHasBeenQuickSinceItBecameSlow) {
+  take_over();
+  seen.self.commit_time = 240ms;
+  for (ServerView& peer : seen.peers) peer.commit_time = 3ms;
+  for (int entry = 0; entry < 12; ++entry) {
+    // First its heartbeats are late, and then they bring a figure that is old.
+    for (ServerView& peer : seen.peers) (entry < 4 ? peer.age : peer.commit_time_age) += 250ms;
+    ASSERT_EQ(next_entry().successor, "") << entry;
+    commit(240ms);
+  }
+  seen.peers[1].age = seen.peers[1].commit_time_age = 100ms;
+  EXPECT_EQ(next_entry().successor, "c");
+}
+
 TEST_F(FailoverCoreTest, ADistantBroadcasterHandsOverOnlyIfItsOwnDiskIsSlow) {
   take_over();
   seen.self.commit_time = 120ms;

@@ -32,7 +32,8 @@ struct ServerView {
   bool broadcasting = false;  ///< It believes so, and its member of the log is running.
   bool disk_full = false;
   Reach reach;
-  Duration commit_time{};  ///< Of a small write through its member, lately.
+  Duration commit_time{};      ///< Of a small write through its member, lately.
+  Duration commit_time_age{};  ///< Since the last such write began, as of that heartbeat.
   ByChannel<Version> newest_heard{};
   Duration monitor_lag{};  ///< As of that heartbeat.
   bool at_another_site = false;

@@ -335,7 +335,9 @@ void Leadership::compare_logs(const Observation& seen, Instant now) {
   slower_since_ = slower ? std::optional(slower_since_.value_or(now)) : std::nullopt;
   // Where commits have long been erratic, as on a starved machine, any server is the slowest at some moment.
   const bool convincing = slower && (slowdown_.is_sudden(now) || now - *slower_since_ >= kLastingLead);
-  holds_feed_back_ = slow_spell_.lasts() && convincing;
+  // A figure from before that says nothing, since whatever slows this log may since have slowed the other.
+  const bool is_current = slower && now - next->age - next->commit_time_age >= *slower_since_;
+  holds_feed_back_ = slow_spell_.lasts() && convincing && is_current;
 }
 
 }  // namespace kestrel::failover

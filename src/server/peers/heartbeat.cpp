@@ -72,6 +72,7 @@ Bytes encode_heartbeat(const Heartbeat& heartbeat) {
   out.varint(heartbeat.listed_publishers);
   out.varint(heartbeat.broadcasting ? 1 : 0);
   out.signed_varint(heartbeat.commit_time.count());
+  out.signed_varint(heartbeat.commit_time_age.count());
   out.varint(heartbeat.synchronised ? 1 : 0);
   out.varint(heartbeat.set_back.count());
   out.varint(heartbeat.catching_up ? 1 : 0);
@@ -102,6 +103,7 @@ Heartbeat decode_heartbeat(ByteView bytes) {
   heartbeat.listed_publishers = in.varint();
   heartbeat.broadcasting = in.bounded(1) == 1;
   heartbeat.commit_time = read_span(in);
+  heartbeat.commit_time_age = read_span(in);
   heartbeat.synchronised = in.bounded(1) == 1;
   heartbeat.set_back = read_set_back(in);
   heartbeat.catching_up = in.bounded(1) == 1;

@@ -32,6 +32,7 @@ struct Heartbeat {
   std::uint64_t listed_publishers = 0;  ///< A digest of those in its settings.
   bool broadcasting = false;            ///< It believes so, and its member of the log is running.
   Duration commit_time{};               ///< Of a small write through that member, lately.
+  Duration commit_time_age{};           ///< Since the last such write began.
   bool synchronised = false;            ///< The kernel's word on `wall`.
   SetBack set_back{};                   ///< Of `feed_time`.
   bool catching_up = false;             ///< It reaches the log, and needs the entries after some checkpoint.

@@ -153,6 +153,7 @@ TEST(Heartbeat, TellsACheckpointAtVersionZeroFromNone) {
   heartbeat.checkpoint = 0;
   heartbeat.broadcasting = true;
   heartbeat.commit_time = 120ms;
+  heartbeat.commit_time_age = 250ms;
   heartbeat.apply_time = 9ms;
   heartbeat.synchronised = true;
   heartbeat.set_back = 3s;
