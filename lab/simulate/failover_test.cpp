@@ -386,6 +386,23 @@ TEST(FailoverSimulation, ServersThatAllStallDoNotHandTheAirRoundAndStillReplaceA
   });
 }
 
+TEST(FailoverSimulation, ALinkThatStallsForEveryServerMovesNothingThoughAMonitorStallsToo) {
+  for_seeds(1, {}, [](Cluster& cluster) {
+    for (int round = 0; round < 12; ++round) {
+      const Time end = cluster.now + 600ms;
+      const Time monitor_stalls = cluster.now + cluster.between(0ms, 200ms);
+      for (; cluster.now < end; cluster.run(cluster.step)) {
+        cluster.sender().queue_delay = end - cluster.now;
+        if (cluster.now >= monitor_stalls)
+          cluster.machines[(cluster.broadcaster() + 1) % 3].paused_until = end;
+      }
+      cluster.heal();
+      cluster.run(cluster.between(1s, 1500ms));
+    }
+    EXPECT_EQ(cluster.epoch(), 1);
+  });
+}
+
 TEST(FailoverSimulation, TheAirLeavesTheOnlyServerThatStalls) {
   for_seeds(1, {}, [](Cluster& cluster) {
     Troubles& sick = cluster.sender();

@@ -32,6 +32,7 @@ void write_survey(Writer& out, const Survey& survey) {
     write_milliseconds(out, uplink.run);
     write_milliseconds(out, uplink.alone);
     out.varint(uplink.better ? 1 : 0);
+    write_milliseconds(out, uplink.silence);
   }
 }
 
@@ -43,7 +44,8 @@ Survey read_survey(Reader& in) {
   survey.silence = read_milliseconds(in);
   for (auto left = in.bounded(kMostSurveyedUplinks); left > 0; --left) {
     survey.uplinks.push_back({in.fixed<std::uint32_t>(), in.bounded<Permille>(kAllLost),
-                              read_milliseconds(in), read_milliseconds(in), in.bounded(1) == 1});
+                              read_milliseconds(in), read_milliseconds(in), in.bounded(1) == 1,
+                              read_milliseconds(in)});
   }
   return survey;
 }

@@ -20,6 +20,7 @@ struct HeardUplink {
   Duration run{};       ///< For how long its probes have now come without a break.
   Duration alone{};     ///< The part of that run since the last packet of the air.
   bool better = false;  ///< It would have delivered clearly more than the broadcaster's has.
+  Duration silence{};   ///< Since the last probe of that run.
 
   bool operator==(const HeardUplink&) const = default;
 };

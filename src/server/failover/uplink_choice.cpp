@@ -100,7 +100,15 @@ bool UplinkChoice::seems_dry(const Observation& seen, const ServerView& peer, In
 }
 
 bool UplinkChoice::is_heard(const Observation& seen, const ServerView& peer) {
-  return any_hears(seen, peer, [](const HeardUplink& uplink) { return uplink.run >= kConvincingRun; });
+  // The broadcaster has gone unheard for its patience. A probe from before that shows nothing, since whatever
+  // holds up its air may hold up every uplink's.
+  const Duration oldest = sequencer::least_patience(seen.report_interval) * 3 / 4;
+  const auto hears = [&](const ServerView& witness) {
+    const HeardUplink* uplink = witness.survey.find(peer.survey.id);
+    return witness.name != peer.name && uplink != nullptr && uplink->run >= kConvincingRun &&
+           witness.age + witness.monitor_lag + uplink->silence < oldest;
+  };
+  return hears(seen.self) || std::ranges::any_of(seen.peers, hears);
 }
 
 }  // namespace kestrel::failover

@@ -160,7 +160,7 @@ TEST(Heartbeat, TellsACheckpointAtVersionZeroFromNone) {
   heartbeat.watermarks[0] = heartbeat.watermarks[15] = {79, 78, 77};
   heartbeat.newest_heard[3] = 80;
   heartbeat.survey = {
-      .id = 9, .asks = true, .air_loss = 300, .uplinks = {{8, 10, std::chrono::seconds(1), {}, true}}};
+      .id = 9, .asks = true, .air_loss = 300, .uplinks = {{8, 10, std::chrono::seconds(1), {}, true, 40ms}}};
   heartbeat.feed_time = FeedTime(4s);
   EXPECT_EQ(peers::decode_heartbeat(peers::encode_heartbeat(heartbeat)), heartbeat);
 }

@@ -95,6 +95,7 @@ failover::HeardUplink Surveyor::judge(const Uplink& uplink, ProbePace pace, Inst
   failover::HeardUplink heard{last.uplink, loss_in({static_cast<double>(count), sent + 1.0})};
   if (now - arrival > std::max<Duration>(kAirLossSpan, 2 * pace.quick)) return heard;
   heard.run = arrival - uplink.run_start;
+  heard.silence = now - arrival;
   if (uplink.first_after_air > last_air_) heard.alone = std::min(heard.run, arrival - uplink.first_after_air);
   // Air that was lost after the last probe may have been lost to a fade here.
   heard.better = last_air_ - arrival <= (kMostLostInRun + 1) * pace.quick && is_better(uplink);
