@@ -48,7 +48,10 @@ def watch_machine(bench: subprocess.Popen[bytes]) -> None:
 
 
 def spell(figures: dict[str, float]) -> str:
-    return " ".join(f"{name} {figure:.3g}" for name, figure in figures.items())
+    return " ".join(
+        f"{name} {figure if isinstance(figure, int) else format(figure, '.3g')}"
+        for name, figure in figures.items()
+    )
 
 
 def summarise(result: dict[str, Any]) -> None:
@@ -58,29 +61,37 @@ def summarise(result: dict[str, Any]) -> None:
         f"{terminals['kernel_drops']} drops, {terminals['gaps']} gaps,",
         f"{terminals['gaps_not_repaired']} given up,",
         f"{result['terminal_cpu_share']:.2%} of a core, {result['terminal_rss_mb']:.0f} MB,",
-        f"{result['refused_share']:.1%} refused",
+        f"{result['refused_share']:.1%} refused,",
+        f"{result['air']['takeovers']} takeovers, answers {result['answer_age_s']['p99']:.2g} s old",
     )
     recoveries = {name: times for name, times in result["recovery_s"].items() if "_gap_" not in name}
     figures = {
         name: result[name] for name in ("ack_ms", "age_ms", "awaited_age_ms", "failover_s") if name in result
     }
-    figures |= result["wait_s"] | recoveries
+    tails = result.get("tails", {})  # An earlier release's bench has none.
+    tails = {kind: tail for kind, tail in tails.items() if kind.startswith(("new_", "power_on_"))}
+    figures |= {kind: waits for kind, waits in result["wait_s"].items() if kind not in tails} | recoveries
     print(
         "p50/p99:",
         *(f"{name} {each['p50']:.3g}/{each['p99']:.3g}" for name, each in figures.items() if each["count"]),
     )
     print("air:", spell(result["air"]["shares"]), f"cycle {result['cycle_s']:.3g} s")
-    for kind, tail in result.get("tails", {}).items():  # An earlier release's bench has none.
-        if kind.startswith(("new_", "power_on_")):
-            slowest, rest = tail["slowest_tenth"], tail["rest"]
-            around = (f"{name} {slowest[name]:.2g}/{rest[name]:.2g}" for name in slowest)
-            print(f"{kind}:", spell(tail["wait_s"]), "| slowest tenth/rest:", *around)
-    print(*result["notes"], sep="\n")
+    for kind, tail in tails.items():
+        slowest, rest = tail["slowest_tenth"], tail["rest"]
+        around = (f"{name} {slowest[name]:.2g}/{rest[name]:.2g}" for name in slowest)
+        print(f"{kind}:", spell(tail["wait_s"]), "| slowest tenth/rest:", *around)
+        if kind.endswith("_records"):
+            print(
+                "  the last, as wait@due:", *(f"{r['wait_s']:.3g}@{r['due_s']:.0f}" for r in tail["slowest"])
+            )
+    print(*result["notes"], *result["violation_examples"][:1], *result["troubles"][:1], sep="\n")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
-    parser.add_argument("workload", help="A name that `kestrel-lab generate` takes")
+    parser.add_argument(
+        "workload", help="A name that `kestrel-lab generate` takes, or a folder that it wrote"
+    )
     parser.add_argument("--terminals", default="1000")
     parser.add_argument("--scale", default="1", help="Of the records, the updates, the link and the cache")
     parser.add_argument("--seconds", default="600")
@@ -94,8 +105,18 @@ def main() -> None:
         size += ["--tail-seconds", options.tail_seconds, "--scale", options.scale]
         size += ["--valuations"] * options.valuations
         generator = options.generator or options.lab
-        subprocess.run([generator, "generate", options.workload, "--out", folder, *size], check=True)
-        command = [options.lab, "bench", folder, "--per-core", "1000", "--json", *others]
+        is_made = (Path(options.workload) / "records.csv").exists()
+        if not is_made:
+            subprocess.run([generator, "generate", options.workload, "--out", folder, *size], check=True)
+        command = [
+            options.lab,
+            "bench",
+            options.workload if is_made else folder,
+            "--per-core",
+            "1000",
+            "--json",
+            *others,
+        ]
         with process_times("kestrel-lab-desk") as times, subprocess.Popen(command, stdout=output) as bench:
             watch_machine(bench)
         for program, means in sorted(times.means().items()):

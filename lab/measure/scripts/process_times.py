@@ -25,12 +25,12 @@ def stat_of(process: Path) -> list[str]:
     return (process / "stat").read_text().rpartition(")")[2].split()
 
 
-def descendants() -> Iterator[Path]:
+def descendants(ancestor: int) -> Iterator[Path]:
     children = defaultdict(list)
     for process in Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(OSError):
             children[stat_of(process)[1]].append(process)
-    waiting = list(children[str(os.getpid())])
+    waiting = list(children[str(ancestor)])
     while waiting:
         process = waiting.pop()
         waiting += children[process.name]
@@ -59,7 +59,7 @@ class ProcessTimes:
         return Sample((process / "exe").resolve().name, time.monotonic(), totals)
 
     def sample_all(self) -> None:
-        for process in descendants():
+        for process in descendants(os.getpid()):
             with contextlib.suppress(OSError):  # It may end at any moment.
                 self.last[process] = self.sample(process)
                 self.first.setdefault(process, self.last[process])
@@ -93,7 +93,7 @@ def process_times(while_running: str) -> Iterator[ProcessTimes]:
 
     def keep_sampling() -> None:
         while not stop.wait(INTERVAL_S):
-            if any(map(is_awaited, descendants())):
+            if any(map(is_awaited, descendants(os.getpid()))):
                 times.sample_all()
 
     thread = threading.Thread(target=keep_sampling)

@@ -11,9 +11,11 @@ import subprocess
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any
 
 from crowd import LAB, processor_ticks
+from stalls import Staller, Stalls
 
 NEVER_S = 1e8
 SAMPLE_S = 10
@@ -26,6 +28,18 @@ class Case:
     figures: str = "wait_s.new_records wait_s.power_on_records"
     size: str = "--terminals 32 --seconds 120 --tail-seconds 80"
     command: str = "bench"
+    stalls: Stalls | None = None
+
+
+def one_turn(generate: str = "", play: str = "", stalls: Stalls | None = None) -> Case:
+    """A few terminals that are on from the start. Their reads fall due within 30 s."""
+    return Case(
+        generate,
+        f"--late-share 0 --pin-one-in 1000000 {play}",
+        "wait_s.new_records wait_s.new_prices failover_s",
+        "--terminals 16 --seconds 90 --tail-seconds 110",
+        stalls=stalls,
+    )
 
 
 LONG_TAIL = "--terminals 32 --seconds 120 --tail-seconds 100"
@@ -34,9 +48,18 @@ CROWD = "--per-core 1000 --kill-broadcaster-at 75 --late-share 0.3"
 CROWD_FIGURES = "wait_s.new_records wait_s.new_prices wait_s.power_on_records failover_s"
 CASES = {
     "loss1": Case(figures="wait_s.new_records wait_s.power_on_records wait_s.new_prices"),
-    "loss10": Case("--loss 0.1", size=LONG_TAIL),
-    "loss20": Case("--loss 0.2", size=LONG_TAIL),
+    "loss10": Case("--weather clear --loss 0.1", size=LONG_TAIL),
+    "loss20": Case("--weather clear --loss 0.2", size=LONG_TAIL),
     "bursts": Case("--weather bursts-200ms", size=LONG_TAIL),
+    "calm": one_turn(),
+    "calm-loss10": one_turn("--weather clear --loss 0.1"),
+    "calm-bursts": one_turn("--weather bursts-200ms"),
+    "kill": one_turn(play="--kill-broadcaster-at 92"),
+    "bunches": one_turn(play="--lose-bunches 11 --bunch-seed {seed}"),
+    "stall-terminals": one_turn(stalls=Stalls("terminals")),
+    "stall-servers": one_turn(stalls=Stalls("servers")),
+    "stall-all": one_turn(stalls=Stalls("terminals servers link")),
+    "stall-rarely": one_turn(stalls=Stalls("servers", share=0.03, shortest_s=0.2, longest_s=0.7)),
     "prices30": Case(play=Case.play + " --price-period 30"),
     "valued": Case("--valuations", figures=VALUED),
     "valued20": Case("--valuations --loss 0.2", figures=VALUED),
@@ -73,15 +96,23 @@ def conditions(result: dict[str, Any]) -> list[str]:
     if "snapshot_mb" in result:
         return [f"{result['snapshot_mb']:.0f}MB", *spreads(result, "pass_s answer_age_s")]
     words = [f"broken {result['violations']}", f"age {spell(result['answer_age_s']['p99'])}"]
-    words += [f"aborted {result['pins']['ever_aborted']}/{result['pins']['asked']}"]
+    if result["pins"]["asked"]:
+        words += [f"aborted {result['pins']['ever_aborted']}/{result['pins']['asked']}"]
+    words += [f"turn {result['cycle_s']:.3g}"]
     words += [f"{result['terminal_cpu_share']:.1%}", f"{result['terminal_rss_mb']:.0f}MB"]
     rare = {"refused": result["refused_share"], "takeovers": result["air"]["takeovers"]}
-    rare |= {name: result["terminals"][name] for name in ("kernel_drops", "caches_dropped_in_failover")}
+    losses = {
+        "drops": "kernel_drops",
+        "given_up": "gaps_not_repaired",
+        "caches": "caches_dropped_in_failover",
+    }
+    rare |= {word: result["terminals"][name] for word, name in losses.items()}
+    rare |= {"link_missed": result["air"]["missed_by_the_link"]}
     words += [f"{name} {figure:.3g}" for name, figure in rare.items() if figure]
     return words + [line[:200] for line in (result["violation_examples"] + result["troubles"])[:1]]
 
 
-def idle_share(process: subprocess.Popen[bytes]) -> float:
+def idle_share(process: subprocess.Popen[str]) -> float:
     """Waits for the process, and gives the whole machine's idle share in its busiest stretch."""
     least = 1.0
     while process.poll() is None:
@@ -94,34 +125,77 @@ def idle_share(process: subprocess.Popen[bytes]) -> float:
     return least
 
 
-def play(name: str, cores: str, options: argparse.Namespace) -> str:
+def follow(bench: subprocess.Popen[str], stalls: Stalls | None, seed: str) -> list[str]:
+    """Makes the stalls while the bench plays. Gives what they took, and any last words of the bench."""
+    assert bench.stderr
+    staller, words, line = None, [], ""
+    for line in bench.stderr:
+        if stalls and not staller and "playing" in line:
+            staller = Staller(bench.pid, stalls, seed)
+        if "checking every answer" in line:
+            line = ""
+            break
+    if staller:
+        words.append(staller.finish())
+    return words + (line + bench.stderr.read()).splitlines()[-1:]
+
+
+def making(name: str, options: argparse.Namespace) -> tuple[str, ...]:
     workload, case = name.split("/")[0], CASES[name.split("/")[1]]
-    pinned = ["taskset", "-c", cores]
-    with tempfile.TemporaryDirectory(prefix="kestrel-release-") as folder, tempfile.TemporaryFile() as output:
-        making = f"generate {workload} --seed {options.seed} --scale {options.scale} {case.size}"
-        subprocess.run([*pinned, LAB, *making.split(), *case.generate.split(), "--out", folder], check=True)
-        command = [*pinned, options.lab, case.command, folder, *case.play.split(), "--json"]
-        idle = idle_share(subprocess.Popen(command, stdout=output))
+    return (*f"{workload} --seed {options.seed} --scale {options.scale} {case.size} {case.generate}".split(),)
+
+
+def generate(words: tuple[str, ...], workloads: Path) -> Path:
+    folder = workloads / "".join(words)
+    if not folder.exists():
+        unfinished = f"{folder}.unfinished"
+        subprocess.run([LAB, "generate", *words, "--out", unfinished], check=True)
+        Path(unfinished).rename(folder)
+    return folder
+
+
+def play(name: str, cores: str, workload: Path, options: argparse.Namespace) -> str:
+    case = CASES[name.split("/")[1]]
+    command = ["taskset", "-c", cores, options.lab, case.command, workload, "--json"]
+    command += case.play.format(seed=options.seed).split()
+    with tempfile.TemporaryFile() as output, ThreadPoolExecutor(1) as pool:
+        # A shell hangs up on a process group that has a stopped member, so stalls need one of their own.
+        bench = subprocess.Popen(
+            command, stdout=output, stderr=subprocess.PIPE, text=True, start_new_session=bool(case.stalls)
+        )
+        remarks = pool.submit(follow, bench, case.stalls, options.seed)
+        idle = idle_share(bench)
         output.seek(0)
         if not (text := output.read()):
-            return f"{name} gave no result"
+            return " ".join([name, "gave no result:", *remarks.result()])
     result = json.loads(text)
-    words = [name, *spreads(result, case.figures), *conditions(result)]
+    words = [name, *spreads(result, case.figures), *conditions(result), *remarks.result()]
     return " ".join(words + [f"idle {idle:.0%}"] * (case.play == CROWD))
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, epilog=f"The cases are {', '.join(CASES)}.")
     parser.add_argument("cells", nargs="+")
-    parser.add_argument("--seed", default="1")
+    parser.add_argument("--seed", default="1", help="Of the workloads, the stalls and the bunches")
     parser.add_argument("--scale", default="1", help="Of the records, the updates, the link and the cache")
     parser.add_argument("--first-core", type=int, default=0)
     parser.add_argument("--lab", default=LAB, help="Another build's kestrel-lab, to play the same workloads")
+    parser.add_argument("--workloads", type=Path, help="Keep the workloads in this folder, for later runs")
+    parser.add_argument("--only-generate", action="store_true", help="Fill that folder, and play nothing")
     options = parser.parse_args()
-    first, lines = options.first_core, []
-    with ThreadPoolExecutor(len(options.cells)) as pool:
-        for name, count in (cell.split(":") for cell in options.cells):
-            lines.append(pool.submit(play, name, f"{first}-{first + int(count) - 1}", options))
+    cells = [cell.split(":") for cell in options.cells]
+    with tempfile.TemporaryDirectory(prefix="kestrel-release-") as scratch, ThreadPoolExecutor(
+        len(cells)
+    ) as pool:
+        kept = options.workloads or Path(scratch)
+        wanted = {making(name, options) for name, _ in cells}
+        workloads = dict(zip(wanted, pool.map(lambda words: generate(words, kept), wanted), strict=True))
+        if options.only_generate:
+            return
+        first, lines = options.first_core, []
+        for name, count in cells:
+            cores = f"{first}-{first + int(count) - 1}"
+            lines.append(pool.submit(play, name, cores, workloads[making(name, options)], options))
             first += int(count)
         for line in lines:
             print(line.exception() or line.result(), flush=True)
