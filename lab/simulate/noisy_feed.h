@@ -19,6 +19,7 @@ struct FeedSizes {
   bool may_probe = true;
   std::size_t channels = 1;  ///< Each has as many records.
   engine::Overlap overlap = engine::Overlap::kNever;
+  std::size_t servers = 3;
 };
 
 /// Records that cannot be compressed, and an audited terminal.
@@ -69,7 +70,10 @@ class NoisyFeed {
        .channels = channels()},
       rows(),
       [this](const Chronicle&) { return next_batch(); },
-      {.monitor_delay = sizes.monitor_delay, .may_probe = sizes.may_probe, .overlap = sizes.overlap}};
+      {.servers = sizes.servers,
+       .monitor_delay = sizes.monitor_delay,
+       .may_probe = sizes.may_probe,
+       .overlap = sizes.overlap}};
   SimulatedTerminal desk{dice.fork(), exchange.truth(), desk_settings(sizes.cache_bytes, {}), {}, {}};
 
  private:

@@ -239,9 +239,12 @@ TEST(Tap, ReadsTheProductsRowsAndGoesOnAfterAHole) {
   EXPECT_EQ(frames.front().rows.size(), 1);
   EXPECT_THAT(frames.back().rows.size(), testing::AnyOf(3, 4)) << "of 3,700 bytes";
   EXPECT_THAT(tapped<recording::SumAired>(packets), testing::Not(testing::IsEmpty()));
+  const std::vector<Bytes> lost(packets.begin() + 90, packets.begin() + 92);
   packets.erase(packets.begin() + 90, packets.begin() + 92);
   EXPECT_THAT(tapped<recording::PageAired>(packets).size(),
               testing::AllOf(testing::Lt(kPages), testing::Ge(kPages - 4)));
+  packets.insert(packets.begin() + 120, lost.begin(), lost.end());
+  EXPECT_EQ(tapped<recording::PageAired>(packets).size(), kPages) << "with its rows sent again";
 }
 
 /// Some small reports, of which the link loses the second, and one sum of them all.

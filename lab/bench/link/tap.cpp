@@ -280,6 +280,13 @@ void Tap::sweep(recording::Time at) {
   next_sweep_ = at + std::chrono::seconds(1);
   std::erase_if(blocks_, [at](const auto& entry) { return at - entry.second.last_heard > kBlockLife; });
   std::erase_if(manifests_, [at](const auto& entry) { return at - entry.second.at > kBlockLife; });
+  const auto is_old = [at](const auto& entry) { return at - entry.second.rows.back().at > kBlockLife; };
+  for (auto& [name, stream] : streams_) {
+    std::erase_if(stream.rests, is_old);
+    // A slow stream may pause for longer in the middle of its newest frame.
+    while (stream.starts.size() > 1 && is_old(*stream.starts.begin()))
+      stream.starts.erase(stream.starts.begin());
+  }
   std::erase_if(report_rows_, [at](const auto& entry) { return at - entry.second.packet.at > kBlockLife; });
 }
 
@@ -310,9 +317,15 @@ void Tap::take_packet(std::string_view packet, recording::Time at) {
 }
 
 void Tap::take_manifest(std::string_view packet, Id id, recording::Time at) {
+  const std::uint64_t digest = workload::digest_text(as_aired_);
+  // It goes again with each of its rows that was lost.
+  if (const auto found = manifests_.find(id); found != manifests_.end() && found->second.digest == digest) {
+    parity_bytes_ += packet.size() + kIpAndUdpBytes;
+    return log_.write(recording::PacketAired{digest, found->second.block});
+  }
   const recording::BlockAired block{.block = block_count_++, .at = at, .packets_needed = 1};
-  manifests_[id] = block;
-  log_.write(recording::PacketAired{workload::digest_text(as_aired_), block.block});
+  manifests_[id] = {block.block, at, digest};
+  log_.write(recording::PacketAired{digest, block.block});
   log_.write(recording::ManifestAired{block.block});
   read_block(block, id.first, {std::string(packet.substr(kPacketHeader))});
 }
@@ -329,7 +342,8 @@ void Tap::take_manifest_sum(std::string_view packet, std::uint8_t sender) {
   }
   if (blocks.empty()) return;
   log_.write(recording::PacketAired{workload::digest_text(as_aired_), block_count_});
-  log_.write(recording::ManifestSumAired{block_count_++, blocks.front(), blocks.back()});
+  const auto [first, last] = std::ranges::minmax(blocks);
+  log_.write(recording::ManifestSumAired{block_count_++, first, last});
 }
 
 void Tap::take_seal(std::string_view packet, Id id, bool is_sum, recording::Time at) {
@@ -452,29 +466,41 @@ void Tap::read_row(BulkStream& stream, std::uint64_t number, std::string_view ro
                    recording::VouchedPacket packet) {
   Cursor in(row);
   const std::size_t first_frame = in.little_endian(2);
-  if (number != stream.next_row) {
+  PartOfFrame part;
+  if (auto start = stream.starts.extract(number)) {
+    part = std::move(start.mapped());
+  } else if (first_frame != 0) {
+    stream.rests[number] = {std::string(in.take(first_frame == kNoFrameBegins ? in.left() : first_frame)),
+                            {packet}};
     if (first_frame == kNoFrameBegins) return;
-    stream.frames.clear();
-    in.take(first_frame);
   }
-  stream.next_row = number + 1;
-  if (stream.frames.empty()) stream.rows.clear();
-  stream.rows.push_back(packet);
-  stream.frames += in.take(in.left());
+  for (PartOfFrame more{std::string(in.take(in.left())), {packet}};;) {
+    part.bytes += more.bytes;
+    part.rows.push_back(more.rows.front());
+    read_frames(part);
+    if (part.bytes.empty()) return;
+    auto rest = stream.rests.extract(++number);
+    if (!rest) break;
+    more = std::move(rest.mapped());
+  }
+  stream.starts[number] = std::move(part);
+}
+
+void Tap::read_frames(PartOfFrame& part) {
   constexpr std::size_t kShortestFrame = 4;
-  while (!stream.frames.empty() && stream.frames.front() != 0) {
-    if (stream.frames.size() < kShortestFrame) return;
-    Cursor frame(stream.frames);
+  while (!part.bytes.empty() && part.bytes.front() != 0) {
+    if (part.bytes.size() < kShortestFrame) return;
+    Cursor frame(part.bytes);
     const std::uint64_t kind = frame.little_endian(1);
     const std::size_t size = frame.varint();
     if (size > frame.left()) return;
     const std::string use = read_frame(kind, Cursor(frame.take(size)), run_frames_);
     frame_bytes_[use] += size;
-    if (revalidates(use)) log_.write(recording::ValuesAired{stream.rows});
-    stream.rows = {packet};
-    stream.frames.erase(0, stream.frames.size() - frame.left());
+    if (revalidates(use)) log_.write(recording::ValuesAired{part.rows});
+    part.rows = {part.rows.back()};
+    part.bytes.erase(0, part.bytes.size() - frame.left());
   }
-  stream.frames.clear();
+  part.bytes.clear();
 }
 
 void Tap::end_run() {

@@ -48,10 +48,19 @@ class Tap {
     std::string bytes;
     std::optional<recording::ReportAired> part;
   };
+  struct Manifest {
+    std::uint32_t block = 0;
+    recording::Time at;
+    std::uint64_t digest = 0;
+  };
+  struct PartOfFrame {
+    std::string bytes;
+    std::vector<recording::VouchedPacket> rows;  ///< That those came in.
+  };
+  /// Lost rows may be sent again, and then complete the frames on both sides of their hole.
   struct BulkStream {
-    std::uint64_t next_row = UINT64_MAX;
-    std::string frames;                          ///< From the start of one that is not yet whole.
-    std::vector<recording::VouchedPacket> rows;  ///< That those bytes came in.
+    std::map<std::uint64_t, PartOfFrame> starts;  ///< By the row in which each goes on.
+    std::map<std::uint64_t, PartOfFrame> rests;   ///< What a row has of a frame whose start has not come.
   };
 
   void sweep(recording::Time at);
@@ -67,6 +76,8 @@ class Tap {
   void take_row(std::string_view packet, Id id, recording::Time at);
   void read_row(BulkStream& stream, std::uint64_t number, std::string_view row,
                 recording::VouchedPacket packet);
+  /// Leaves what is not yet whole.
+  void read_frames(PartOfFrame& part);
   void end_run();
   void read_manifest(std::string_view body, std::uint8_t sender, const recording::BlockAired& block);
   void read_block(recording::BlockAired block, std::uint8_t sender, const std::vector<std::string>& seals);
@@ -80,7 +91,7 @@ class Tap {
   RepairSolver solver_{log_};
   std::map<Id, OpenBlock> blocks_;           ///< By their first seals.
   std::array<std::uint32_t, 256> epochs_{};  ///< By the sender's tag.
-  std::map<Id, recording::BlockAired> manifests_;
+  std::map<Id, Manifest> manifests_;
   std::map<Id, Announced> announced_;
   std::map<Id, ReportRow> report_rows_;
   std::map<std::string, BulkStream> streams_;

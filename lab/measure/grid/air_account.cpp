@@ -17,7 +17,8 @@ void AirAccount::mark(const updater::SimulatedAir& air) {
   status_ = air.status();
   from_ = std::exchange(to_, {air.elapsed(), flows_, {}});
   for (const auto& [use, bytes] : status_.bytes_sent) {
-    if (use != "reports" && use != "repair") to_.frames[std::string(use)] = static_cast<double>(bytes);
+    if (use != "reports" && use != "repair" && use != "lost_rows")
+      to_.frames[std::string(use)] = static_cast<double>(bytes);
   }
 }
 

@@ -45,6 +45,7 @@ class AirReceiver {
   void retire_keys_below(std::uint32_t serial) { checker_.retire_keys_below(serial); }
 
   [[nodiscard]] wire::ByBulkStream<Duration> mending_times() const { return bulk_.mending_times(); }
+  [[nodiscard]] std::vector<HeardRows> heard_rows() const { return bulk_.heard_rows(); }
   [[nodiscard]] std::uint32_t key_serial() const { return checker_.key_serial(); }
   [[nodiscard]] std::size_t memory_bytes() const;
   [[nodiscard]] wire::ReceiverCounters counters() const;

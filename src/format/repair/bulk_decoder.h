@@ -45,6 +45,7 @@ class BulkDecoder {
   void set_short_of_time(bool is_short) { short_of_time_ = is_short; }
 
   void add_to(wire::ReceiverCounters& counters) const;
+  void describe(HeardRows& heard) const { rows_.describe(heard); }
   /// Whether rows have lately been lost faster than sums come.
   [[nodiscard]] bool is_overwhelmed() const;
   /// The oldest row that it may yet solve for, or else the first that has not aired.

@@ -130,6 +130,16 @@ wire::ByBulkStream<Duration> BulkReceiver::mending_times() const {
   return times;
 }
 
+std::vector<HeardRows> BulkReceiver::heard_rows() const {
+  std::vector<HeardRows> all;
+  for (const auto& [name, stream] : streams_) {
+    HeardRows heard{{label_.lineage, label_.epoch, serial_, label_.channel}, name};
+    stream.decoder->describe(heard);
+    if (heard.span.first < heard.span.end) all.push_back(std::move(heard));
+  }
+  return all;
+}
+
 DecoderRoom BulkReceiver::room_of(wire::BulkStream stream) const {
   const std::size_t cache = memory_.cache_bytes;
   std::size_t for_long = most_running_bytes(cache);

@@ -7,6 +7,7 @@
 #include <memory>
 #include <variant>
 
+#include "format/repair/heard_rows.h"
 #include "format/repair/row_skimmer.h"
 #include "format/repair/sum_code.h"
 #include "format/repair/vouchers.h"
@@ -69,6 +70,7 @@ class BulkReceiver {
 
   /// For how long each stream has been mending its oldest lost row, as of its last manifest.
   [[nodiscard]] wire::ByBulkStream<Duration> mending_times() const;
+  [[nodiscard]] std::vector<HeardRows> heard_rows() const;
   [[nodiscard]] std::size_t cache_bytes() const { return memory_.cache_bytes; }
   /// It counts what it pins among the cache's chunks too.
   [[nodiscard]] std::size_t memory_bytes() const;

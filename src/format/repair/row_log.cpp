@@ -92,6 +92,16 @@ bool RowLog::lacks_term_of(const Sum& sum, std::uint64_t from) const {
   return false;
 }
 
+void RowLog::describe(HeardRows& heard) const {
+  std::span holes = std::span(holes_).first(holes_.size() - holes_from(after_newest_).size());
+  heard.span = {first_, std::max(first_, after_newest_)};
+  if (holes.size() > kMostNamedHoles) {
+    heard.span.first = holes[holes.size() - kMostNamedHoles - 1].end;
+    holes = holes.last(kMostNamedHoles);
+  }
+  heard.holes.assign(holes.begin(), holes.end());
+}
+
 void RowLog::fill_hole(std::uint64_t row) {
   --missing_;
   auto hole = holes_.end() - std::ssize(holes_from(row));

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "format/repair/chunk_pool.h"
+#include "format/repair/heard_rows.h"
 #include "format/repair/linear_system.h"
 #include "format/repair/sum_code.h"
 
@@ -44,6 +45,8 @@ class RowLog {
   [[nodiscard]] std::uint64_t first_missing(std::uint64_t from) const;
   /// Whether any of a sum's rows is, from one on. The sum ends by end().
   [[nodiscard]] bool lacks_term_of(const Sum& sum, std::uint64_t from) const;
+  /// Fills in the span and the holes, up to the newest row that it has had.
+  void describe(HeardRows& heard) const;
 
   /// Rows up to `end` have aired, and sums reach back to `window_start`. Nothing before `first` is of use
   /// now, but for the frame that is arriving.
@@ -81,11 +84,7 @@ class RowLog {
     wire::FirstFrame first_frame = 0;
     std::uint16_t unspent = 0;  ///< Of its frames' bytes, those that have not been given out.
   };
-  /// The rows from `first` up to `end` are missing.
-  struct Hole {
-    std::uint64_t first = 0;
-    std::uint64_t end = 0;
-  };
+  using Hole = RowSpan;
 
   /// Those that end after a row.
   [[nodiscard]] std::span<const Hole> holes_from(std::uint64_t row) const;

@@ -5,6 +5,7 @@
 
 #include "base/record/commit.h"
 #include "base/record/executor.h"
+#include "format/repair/heard_rows.h"
 #include "format/report_codec/forms.h"
 #include "format/wire/block.h"
 #include "format/wire/frames.h"
@@ -125,6 +126,8 @@ class Broadcaster {
   /// they have a hole or fall far behind, a replay is to come, and the beacon tells terminals to wait for it
   /// rather than give up their caches.
   void heard(Version version, Version newest = 0);
+  /// Says what one monitor has of a bulk stream. The rows that none has are sent again.
+  void heard_rows(const repair::HeardRows& rows, Instant now);
   /// What the reports up to `given_up` changed reaches terminals only with its pages. Says whether this
   /// server has sent every item since it was first asked about that version, while the air was heard.
   bool has_reaired(Version given_up, Instant now);

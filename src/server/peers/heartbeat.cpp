@@ -20,6 +20,37 @@ Duration read_span(Reader& in) {
   return std::clamp(Duration(in.signed_varint()), -kLongest, kLongest);
 }
 
+/// Each row's number is given as a step from the one before.
+void write_rows(Writer& out, const repair::HeardRows& rows) {
+  out.varint(rows.of.lineage);
+  out.varint(rows.of.epoch);
+  out.varint(rows.of.serial);
+  out.varint(rows.of.channel);
+  out.varint(rows.stream);
+  std::uint64_t last = 0;
+  const auto write_row = [&](std::uint64_t row) { out.varint(row - std::exchange(last, row)); };
+  write_row(rows.span.first);
+  out.varint(rows.holes.size());
+  for (const repair::RowSpan& hole : rows.holes) {
+    write_row(hole.first);
+    write_row(hole.end);
+  }
+  write_row(rows.span.end);
+}
+
+repair::HeardRows read_rows(Reader& in) {
+  repair::HeardRows rows{{in.varint(), in.bounded<Epoch>(), in.bounded<std::uint32_t>(),
+                          in.bounded<std::uint8_t>(kMaxChannels - 1)},
+                         wire::BulkStream{in.bounded<std::uint8_t>()}};
+  std::uint64_t last = 0;
+  const auto read_row = [&] { return last += in.bounded(UINT64_MAX - last); };
+  rows.span.first = read_row();
+  rows.holes.resize(in.bounded(repair::kMostNamedHoles));
+  for (repair::RowSpan& hole : rows.holes) hole = {read_row(), read_row()};
+  rows.span.end = read_row();
+  return rows;
+}
+
 /// Channels of which nothing is known are left out.
 void write_hearing(Writer& out, const Heartbeat& heartbeat) {
   ChannelSet known;
@@ -32,6 +63,8 @@ void write_hearing(Writer& out, const Heartbeat& heartbeat) {
     out.varint(heartbeat.newest_heard[channel]);
     out.varint(heartbeat.delivered[channel]);
   }
+  out.varint(heartbeat.heard_rows.size());
+  for (const repair::HeardRows& rows : heartbeat.heard_rows) write_rows(out, rows);
   out.varint(heartbeat.heard_keys.size());
   for (const auto& [name, count] : heartbeat.heard_keys) {
     out.fixed(name);
@@ -45,6 +78,8 @@ void read_hearing(Reader& in, Heartbeat& heartbeat) {
     heartbeat.newest_heard[channel] = in.varint();
     heartbeat.delivered[channel] = in.varint();
   }
+  for (auto left = in.bounded(in.remaining()); left > 0; --left)
+    heartbeat.heard_rows.push_back(read_rows(in));
   for (auto left = in.bounded(in.remaining()); left > 0; --left) {
     const auto name = in.fixed<std::uint64_t>();
     heartbeat.heard_keys[name] = in.varint();

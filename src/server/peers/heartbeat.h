@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "base/os/waits.h"
+#include "format/repair/heard_rows.h"
 #include "server/failover/reach.h"
 #include "server/failover/survey.h"
 #include "server/peers/air_rank.h"
@@ -22,6 +23,7 @@ struct Heartbeat {
   failover::Reach reach;
   sequencer::Watermarks watermarks;
   ByChannel<Version> newest_heard{};
+  std::vector<repair::HeardRows> heard_rows;
   std::map<std::uint64_t, std::uint64_t> heard_keys;  ///< As seats::KeyTally::heard.
   Duration monitor_lag{};                             ///< Since its monitor last looked at the air.
   std::optional<Version> checkpoint;  ///< The newest that this process has written or read back whole.

@@ -159,6 +159,7 @@ TEST(Heartbeat, TellsACheckpointAtVersionZeroFromNone) {
   heartbeat.set_back = 3s;
   heartbeat.watermarks[0] = heartbeat.watermarks[15] = {79, 78, 77};
   heartbeat.newest_heard[3] = 80;
+  heartbeat.heard_rows = {{{7, 2, 1, 3}, wire::kFlatStream, {10, 900}, {{10, 12}, {400, 800}}}, {}};
   heartbeat.survey = {
       .id = 9, .asks = true, .air_loss = 300, .uplinks = {{8, 10, std::chrono::seconds(1), {}, true, 40ms}}};
   heartbeat.feed_time = FeedTime(4s);

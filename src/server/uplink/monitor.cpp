@@ -40,7 +40,7 @@ Monitor::Monitor(const settings::ServerConfig& config, HighestAir& highest, List
       listeners_(std::move(listeners)),
       blocks_(config.feed, config.root_key, highest.get().key_serial,
               {.has_room_for_all = [] { return true; }}, channel) {
-  // A standby only learns the sizes of pages, so the usual loss is all that is worth mending.
+  // A standby learns the sizes of pages, and names the rows that the short sums leave missing.
   blocks_.set_short_of_time(true);
 }
 
@@ -76,6 +76,13 @@ Monitor::View Monitor::view() const {
   return {lineage_, tally_.watermark(), tally_.newest(), has_listened_, counters_};
 }
 
+void Monitor::add_heard_rows(std::vector<repair::HeardRows>& all) const {
+  const std::scoped_lock lock(mutex_);
+  std::ranges::copy_if(heard_rows_, std::back_inserter(all), [this](const repair::HeardRows& rows) {
+    return rows.of.lineage == lineage_ && rows.of.epoch > own_epoch_;
+  });
+}
+
 bool Monitor::is_own_row(ByteView datagram) const {
   const std::optional<wire::AirPacket> packet = wire::peek_packet(datagram);
   return packet && packet->id.flow != wire::Flow::kSeals && packet->id.sender == own_sender_;
@@ -95,6 +102,7 @@ void Monitor::advance(Instant now) {
   blocks_.expire(now);
   const std::scoped_lock lock(mutex_);
   counters_ = blocks_.counters();
+  heard_rows_ = blocks_.heard_rows();
   has_listened_ = has_listened_ || listened_enough(now - *started_, counters_);
 }
 

@@ -55,6 +55,8 @@ class Monitor {
     wire::ReceiverCounters counters;
   };
   [[nodiscard]] View view() const;
+  /// Appends what it had of the sender's bulk streams at the last advance().
+  void add_heard_rows(std::vector<repair::HeardRows>& all) const;
 
  private:
   /// A sender has nothing to learn from its own rows.
@@ -99,6 +101,7 @@ class Monitor {
   sequencer::ReportTally tally_;
   bool has_listened_ = false;
   wire::ReceiverCounters counters_;
+  std::vector<repair::HeardRows> heard_rows_;
 };
 
 }  // namespace kestrel::uplink

@@ -79,4 +79,10 @@ Monitors::View Monitors::view() const {
   return all;
 }
 
+std::vector<repair::HeardRows> Monitors::heard_rows() const {
+  std::vector<repair::HeardRows> all;
+  for (const ChannelIndex channel : channels()) monitors_[channel].add_heard_rows(all);
+  return all;
+}
+
 }  // namespace kestrel::uplink

@@ -45,6 +45,7 @@ class Monitors {
     Version heard_on_all = 0;
   };
   [[nodiscard]] View view() const;
+  [[nodiscard]] std::vector<repair::HeardRows> heard_rows() const;
   [[nodiscard]] wire::ReceiverCounters counters(ChannelIndex channel) const {
     return monitors_[channel].view().counters;
   }

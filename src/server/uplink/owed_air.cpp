@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
+#include <unordered_set>
 #include <utility>
 
 #include "base/record/assert.h"
@@ -88,6 +90,12 @@ Parcels OwedAir::answered(const wire::RelayAnswer& answer, Instant now) {
   const auto is_named = [&, must_wait = keys_.are_unproven()](const Sent& each) {
     return !(must_wait && each.is_of_reports()) && answer.names(each.parcel->name);
   };
+  // A row of pages that the monitors lacked has been sent twice, and its name does not time the first try.
+  std::unordered_set<wire::PacketName> later_pages;
+  for (Sent& each : std::views::reverse(sent_)) {
+    if (each.kind != Kind::kBulk || !is_named(each)) continue;
+    if (!later_pages.insert(each.parcel->name).second) each.sent_again = now;
+  }
   for (Sent& each : sent_) {
     if (is_named(each)) note_named(each, now);
   }

@@ -147,6 +147,20 @@ TEST_F(AirForARelay, ReachesTheMonitorsAsItIsNamedButForAFewLostPages) {
   EXPECT_EQ(answer(), wanted);
 }
 
+TEST_F(AirForARelay, IsNotTakenToBeFarAwayForAPageThatTheMonitorsHadSentAgain) {
+  air_for(1s);
+  drop(Flow::kBulk);
+  const std::shared_ptr<Parcel> page = send(Flow::kBulk);
+  drop_nothing();
+  air_for(800ms);
+  owed.sent(std::make_shared<Parcel>(*page), true, now);
+  carry(page->datagram);
+  answer();
+  drop(Flow::kSeals);
+  air_for(100ms);
+  EXPECT_TRUE(owed.is_behind(0, now));
+}
+
 TEST_F(AirForARelay, IsReleasedOnceAsManyHaveNamedItAsAreAwaited) {
   const std::shared_ptr<Parcel> parcel = send(Flow::kSeals);
   parcel->awaited = 2;

@@ -84,6 +84,8 @@ class Transmitter {
   void stand_down();
   /// Keeps a block for its channel's Broadcaster::overheard. It never waits for a version to be applied.
   void overhear(const wire::Block& block);
+  /// Likewise keeps one monitor's word for Broadcaster::heard_rows.
+  void heard_rows(std::vector<repair::HeardRows> streams);
 
   /// Takes the rate and the other air settings, and offers the signing key for use_offered_key.
   void reload(AirSetup setup);
@@ -171,6 +173,7 @@ class Transmitter {
     std::vector<std::pair<Instant, std::vector<broadcast::Report>>> versions;
     std::optional<ByChannel<Version>> heard;
     ByChannel<Version> newest_heard{};
+    std::vector<std::pair<Instant, repair::HeardRows>> heard_rows;
     broadcast::LinkRoom room;  ///< Before those versions.
     ByChannel<broadcast::Progress> progress;
   };
