@@ -14,8 +14,8 @@ class PacketQueue {
   /// Enough for a full socket buffer.
   static constexpr std::size_t kMaxBytes = std::size_t{8} << 20U;
 
-  void push(const Packet& packet) {
-    if (bytes_ + packet.bytes.size() + (entries_.size() + 1) * sizeof(Entry) > kMaxBytes) {
+  void push(const Packet& packet, std::size_t room = kMaxBytes) {
+    if (bytes_ + packet.bytes.size() + (entries_.size() + 1) * sizeof(Entry) > std::min(room, kMaxBytes)) {
       ++overflows_;
       return;
     }
@@ -46,7 +46,6 @@ class PacketQueue {
   }
   [[nodiscard]] bool empty() const { return entries_.empty(); }
   [[nodiscard]] std::size_t bytes() const { return bytes_; }
-  [[nodiscard]] bool half_full() const { return bytes_ > kMaxBytes / 2; }
   [[nodiscard]] std::uint64_t overflows() const { return overflows_; }
 
  private:

@@ -17,6 +17,7 @@ constexpr Duration kTimeToCatchUp = 1s;
 /// A later page might find that the reports since its version have gone, or the sums of its manifest.
 constexpr Duration kLongestWaitOfPage = wire::kPacketPatience / 2;
 
+constexpr std::size_t kChunkBytes = std::size_t{32} << 10U;
 /// The rest of the room and of that wait is for skimming to make headway in.
 constexpr double kShareBeforeSkimming = 0.75;
 constexpr Duration kTrialOfSkimming = 500ms;
@@ -30,19 +31,23 @@ void PageBacklog::begin(Turn turn) {
   look();
   began_ = looked_;
   // Pages have the core for as long as they were left, so callers alone cannot put a terminal behind.
-  owed_ = empty() ? Duration() : began_ - left_;
+  owed_ = empty() ? Duration() : std::min(began_ - left_, kLongestAbsence);
 }
 
-void PageBacklog::offer(ByteView datagram, Instant arrival) {
+void PageBacklog::offer(ByteView datagram, Instant arrival, std::size_t bytes_elsewhere) {
   look();
   if (empty() && has_time()) return turn_.take(datagram, arrival);
-  bytes_ += pages_.emplace_back(Bytes(datagram.begin(), datagram.end()), arrival, standing_).memory_bytes();
+  if (chunks_.empty() || chunks_.back().size() + datagram.size() > chunks_.back().capacity())
+    chunks_.emplace_back().reserve(std::max(kChunkBytes, datagram.size()));
+  Writer(chunks_.back()).raw(datagram);
+  const Page page{ByteView(chunks_.back()).last(datagram.size()), arrival, standing_, chunks_.back().data()};
+  bytes_ += pages_.emplace_back(page).memory_bytes();
   if (pages_.size() == 1) {
     left_ = looked_;
     judge_from_now();
   }
   // The sockets of a fast link hold more than this does.
-  while (bytes_ > kMostBytes) {
+  while (!empty() && bytes_ + bytes_elsewhere > kMostBytes) {
     look();
     if (!empty()) give_oldest();
   }
@@ -70,6 +75,7 @@ void PageBacklog::look() {
       if (!is_past(1) || standing_ - judged_at_ < kTrialOfSkimming) break;
       // All go, since scattered holes would add the work of mending them.
       dropped_ += std::exchange(pages_, {}).size();
+      chunks_.clear();
       bytes_ = 0;
       has_dropped_ = true;
   }
@@ -96,11 +102,12 @@ bool PageBacklog::has_time() const {
 }
 
 void PageBacklog::give_oldest() {
-  const Page page = std::move(pages_.front());
+  const Page page = pages_.front();
   pages_.pop_front();
   bytes_ -= page.memory_bytes();
   left_ = looked_;
   turn_.take(page.datagram, page.arrival);
+  while (!chunks_.empty() && (empty() || chunks_.front().data() != pages_.front().chunk)) chunks_.pop_front();
   if (empty()) shed(Shedding::kNothing);
 }
 

@@ -25,8 +25,9 @@ enum class Shedding : std::uint8_t {
 /// count, nor how old the pages are that it then finds.
 class PageBacklog {
  public:
-  /// About two seconds of the usual link.
-  static constexpr std::size_t kMostBytes = std::size_t{8} << 20U;
+  /// For all the packets that wait outside the source and the core. It is about two seconds of the usual
+  /// link.
+  static constexpr std::size_t kMostBytes = 9'500'000;
 
   /// One spell of work on the core.
   struct Turn {
@@ -39,8 +40,8 @@ class PageBacklog {
   };
 
   void begin(Turn turn);
-  /// Has the core take the page, or keeps a copy of it.
-  void offer(ByteView datagram, Instant arrival);
+  /// Has the core take the page, or keeps a copy of it. Other packets that wait take `bytes_elsewhere`.
+  void offer(ByteView datagram, Instant arrival, std::size_t bytes_elsewhere = 0);
   /// Gives the core what the rest of the turn has time for.
   void work();
 
@@ -50,9 +51,10 @@ class PageBacklog {
 
  private:
   struct Page {
-    Bytes datagram;
+    ByteView datagram;
     Instant arrival;
     Duration kept_at;  ///< By `standing_`.
+    const std::uint8_t* chunk;
 
     [[nodiscard]] std::size_t memory_bytes() const { return sizeof(Page) + datagram.size(); }
   };
@@ -77,6 +79,7 @@ class PageBacklog {
   Shedding shedding_ = Shedding::kNothing;
   bool has_dropped_ = false;  ///< In this turn.
   std::deque<Page> pages_;
+  std::deque<Bytes> chunks_;  ///< They hold the datagrams, which would cost more to allocate one by one.
   std::size_t bytes_ = 0;
   std::uint64_t dropped_ = 0;
 };

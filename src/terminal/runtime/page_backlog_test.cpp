@@ -13,7 +13,7 @@ using namespace std::chrono_literals;
 struct Conditions {
   std::uint64_t seed = 1;
   Duration between_pages = 1ms;
-  std::size_t page_bytes = 1400;
+  std::size_t bytes_elsewhere = 0;
   double load = 0.03;          ///< What the pages need, of the processor time that it gets between stalls.
   double skimming_cost = 0.5;  ///< As a share of that.
   double stalled_share = 0;
@@ -46,10 +46,10 @@ class BackloggedTerminal {
                    .take = std::bind_front(&BackloggedTerminal::take, this),
                    .shed = [this](Shedding now) { most_shed = std::max(most_shed, shedding = now); },
                    .length = length});
-    const Bytes page(conditions.page_bytes);
+    const Bytes page(1400);
     for (; next_page_ <= began; next_page_ += conditions.between_pages, ++offered) {
       spend(cost() / 20);
-      backlog.offer(page, next_page_);
+      backlog.offer(page, next_page_, conditions.bytes_elsewhere);
       most_bytes = std::max(most_bytes, backlog.bytes());
       EXPECT_TRUE(backlog.dropped() == 0 || most_shed == Shedding::kUnwantedPages);
     }
@@ -123,9 +123,17 @@ TEST(PageBacklog, APauseWithPagesWaitingShedsNothing) {
   terminal.take_turn(std::nullopt);
   EXPECT_EQ(terminal.taken, 0) << "a caller leaves the pages";
   terminal.spend(30s);
-  terminal.take_turn(BackloggedTerminal::kTurn);
+  terminal.run(2s);
   EXPECT_EQ(terminal.taken, terminal.offered);
   EXPECT_EQ(terminal.most_shed, Shedding::kNothing);
+}
+
+TEST(PageBacklog, SharesItsRoomWithOtherPacketsThatWait) {
+  BackloggedTerminal terminal({.between_pages = 100us, .bytes_elsewhere = PageBacklog::kMostBytes - 100'000});
+  terminal.spend(500ms);
+  terminal.take_turn(std::nullopt);
+  EXPECT_LE(terminal.most_bytes, 100'000);
+  EXPECT_EQ(terminal.backlog.dropped(), 0);
 }
 
 TEST(PageBacklog, ASlowProcessorThatSufficesShedsNothing) {

@@ -23,6 +23,8 @@ TEST(PacketQueue, CountsWhatItHasNoRoomFor) {
   queue.empty_into([&](ByteView, Instant) { ++kept; });
   EXPECT_EQ(kept, 2);
   EXPECT_EQ(queue.overflows(), 3);
+  queue.push({packet}, packet.size() / 2);
+  EXPECT_EQ(queue.overflows(), 4);
 }
 
 TEST(PacketQueue, IsBypassedOnlyWhileItIsEmptyAndThereIsOneLine) {
