@@ -274,6 +274,25 @@ TEST_F(OneFact, SoDoesOneOfAFieldOutsideTheRules) {
   EXPECT_EQ(feed.get("A", "bid") + " " + feed.get("A", "ask"), "99.5 101.5");
 }
 
+TEST_F(OneFact, AWriteByHandOutsideTheRulesOutlastsTheFileThatItMended) {
+  declare("master", "last bid");
+  load("100,99.5");
+  feed.streams = {
+      {{.name = "desk", .is_occasional = true}, loads::FieldSet().set(schema().find("bid").value())}};
+  const PublisherId loader = std::exchange(feed.account.id, TestFeed::kFirstStream);
+  write("bid", "98.5");
+  feed.account.id = loader;
+  load("101,99.5");
+  EXPECT_EQ(feed.get("A", "bid"), "98.5");
+  load("101,97.5");
+  EXPECT_EQ(feed.get("A", "bid"), "97.5");
+
+  feed.account.id = TestFeed::kFirstStream;
+  write("bid", "98.5");
+  load("101,97.5");
+  EXPECT_EQ(feed.get("A", "bid"), "97.5") << "its own files replace its writes";
+}
+
 TEST_F(OneFact, AFileWhoseColumnsHaveChangedUndoesNoTick) {
   write("last", "101");
   for (const char* text :

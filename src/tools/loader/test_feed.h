@@ -176,6 +176,9 @@ class TestFeed : public FeedRecords {
     return text;
   }
 
+  static constexpr PublisherId kFirstStream =
+      (PublisherId{1} << 32U) + 1;  ///< The id of the first of `streams`.
+
   publishers::PublisherAccount account;
   std::optional<std::vector<loads::Stream>> streams;  ///< In place of those that the feed knows.
   importer::ImportOptions options;
@@ -185,9 +188,9 @@ class TestFeed : public FeedRecords {
     if (!streams) return loads;
     loads.streams.terms.clear();
     if (!streams->empty()) loads.streams.written.clear();
-    for (PublisherId id = PublisherId{1} << 32U; const loads::Stream& stream : *streams) {
-      loads.streams.terms[++id] = stream.terms;
-      loads.streams.written[id] = stream.written;
+    for (PublisherId id = kFirstStream; const loads::Stream& stream : *streams) {
+      loads.streams.terms[id] = stream.terms;
+      loads.streams.written[id++] = stream.written;
     }
     return loads;
   }
