@@ -74,4 +74,4 @@ The roll is slower since it now sends those prices to be noted.
   Counting writes would not mend that: a thin share ticks once a day too, and its roll would be refused each night. This was reasoned, and not built.
 - A column that declares more keys live than its streams write keeps their old prices.
 - After an upgrade from 0.6.0 or a rebuild from a file, a field outside the rules is protected only for a named stream, and once that has written again only if it has written that field.
-- A correction beyond the bound is replaced by the next file.
+- A correction beyond the bound is replaced by the next file, as `OneFact.ACorrectionOutlastsTheFileThoughTheFeedRemembersManyKeys` shows.

@@ -274,6 +274,20 @@ TEST_F(OneFact, SoDoesOneOfAFieldOutsideTheRules) {
   EXPECT_EQ(feed.get("A", "bid") + " " + feed.get("A", "ask"), "99.5 101.5");
 }
 
+TEST_F(OneFact, ACorrectionOutlastsTheFileThoughTheFeedRemembersManyKeys) {
+  loads::KeyWrites writes;
+  for (std::size_t key = 0; key < loads::WrittenKeys::kMost / 2; ++key)
+    writes[loads::key_hash(std::to_string(key))] = 1;
+  loads::Streams many;
+  many.keys.add(writes);
+  feed.lose_streams(std::move(many));
+  feed.load("symbol,last\nA,101\n");
+  ASSERT_EQ(prices(), "101 98");
+  load(morning);
+  ASSERT_THAT(prices(), testing::AnyOf("100 98", "101 98"));
+  expect_failure("is undone", [&] { EXPECT_EQ(prices(), "101 98") << "it is undone"; });
+}
+
 TEST_F(OneFact, AWriteByHandOutsideTheRulesOutlastsTheFileThatItMended) {
   declare("master", "last bid");
   load("100,99.5");
