@@ -174,7 +174,7 @@ def test_a_server_that_is_lost_beside_a_move_needs_no_operator(make_feed):
     moved.start()
     wait_until(lambda: "s2 does not answer" in str(moved.status().get("problems")), "what the move waits for")
     assert not moved.status()["ready"]
-    wait_until(lambda: members(left)["quorum"] and old.status()["ready"], "the other two to go on")
+    assert members(left)["quorum"] and old.status()["ready"]
     lost.start()
     await_end(feed, old)
     feed.start()

@@ -190,7 +190,10 @@ class Feed:
 
     def kill(self) -> None:
         """As a power cut does."""
+        groups = [server.process.pid for server in self.servers if server.process and server.running()]
         for server in self.servers:
             server.kill()
+        for group in groups:
+            await_end_of_group(group)
         for server in self.servers:
             server.lose_power()
