@@ -28,7 +28,7 @@ The second column was measured at full size on the usual link. The third is arit
 | The flat disk's sums | 189 | 149 | 5% loss that is not declared |
 | Bulk packets' headers | 109 | 109 | |
 | The pacer's margin | 17 | 17 | |
-| **The flat disk** | **2,836** | **3,220** | Its 182.4 MB hold 180.8. Its letters take 14.10 bytes a text, which is their entropy. |
+| **The flat disk** | **2,836** | **3,220** | Its 182.4 MB hold 180.8. Its letters take 14.10 bytes a text, and their entropy is 14.09. |
 
 | The cache, MB | Now | Least |
 |---|---|---|
@@ -51,6 +51,9 @@ and we took none of them on the usual link. The waste was on other links and mar
 | A seal that vouches for rows gets no more spares than rows would. | | 52.2 | 53.0 | 41 |
 | Before | `memo`, bursts of 200 ms | 61.5 | 64.7 | 41 |
 | Four in five of the flat disk's short sums are left out. | | 58.4 | 60.5 | 41 |
+| The same on 40 terminals. The p99 is 60.8, and no read lost a turn. | | 58.4 | 68.5 | 282 |
+| Before | `memo-ragged`, the usual link | 57.2 | 58.1 | 10 |
+| Numbers are differences even beside a text that airs whole. | | 55.3 | 55.6 | 10 |
 
 **Steady loss is no reason to mend long fades.** One number sized all the protection of whole records. At 10% it gave their reports a window of 13.7 s and a speed of 0.29, which mend a fade of 4 s.
 The pages' sums mend 0.2 s there, and the reports' short sums bear the steady loss by themselves. The window is now that of the usual link, which leaves 3 MB more for pages, and the speed is the usual one after the loss.
@@ -59,6 +62,10 @@ That costs two things. A fade of 1.3 to 4 s on such a link now costs a watch of 
 **A short sum mends nothing of a long burst.** The format makes every fourth regular sum short, and we had taken that to fix the mix. But a manifest lists the sums that air, and a terminal takes any other for lost.
 With bursts of 200 ms, the flat disk has 0.267 sums for each row where it had 0.333, and the same 0.25 long ones. Such a link no longer bears a steady 20% that nobody has declared, which was never promised.
 A feed that has declared no bursts keeps every sum, and so does a market near the cache.
+
+**A number's two values are longer than their difference.** Beside a text that airs whole, a number took its shorter form, since its record is named among the old values anyway.
+But its own old value then aired too, in a stream with a sum for every four rows. On `memo-ragged` old values fell from 468 to 339 kB/s, and reports rose from 488 to 521.
+`registry` and `market` take the same bytes as before.
 
 ## What was weighed and left
 
@@ -74,9 +81,10 @@ These are by arithmetic, on the usual link.
 | Two copies of a seal | 0.35 s | See the table. |
 | Slices of 64 rows | 0.3 s | Past what the sums bear, the turns that a read needs grow exponentially with a frame's packets. |
 | One sum for each pair of manifests | 0.25 s | At 20% loss, packets would be dropped while they wait for theirs. |
+| Old values in a stream of their own, with the flat disk's sums | 1.5 s, on `memo-ragged` alone | Their frames have the old values of keys too, which snapshots of prices need at 20% loss. |
 | Cutting old reports more often | 0.3 s | It takes the terminal's processor time. |
 
 ## Wrong guesses
 
-- That the encoder had slack. Every field of `memo` is within 1% of its entropy, but for the segments of prices, which take 3.5%.
+- That the encoder had slack. The texts of `memo` are at their entropy, and its prices are within 5% of theirs, which is mostly what their segments take.
 - That the sums of prices could give a new terminal the pages from before it listened, and so allow a longer period. The oldest of those rows are in too few sums, and every equation has them.

@@ -19,7 +19,6 @@ constexpr double kSpelledIfRandom = 0.95;
 struct FieldEdits {
   bool is_free = false;  ///< They may take a form that can be undone.
   std::size_t count = 0;
-  std::size_t beside_whole = 0;       ///< Those in a record that needs old values anyway.
   std::vector<std::uint32_t> places;  ///< Of the texts that keep their length.
 };
 
@@ -52,17 +51,6 @@ class FormChooser {
 
   void subtract_numbers() {
     if (forms_.shortest) return;
-    for (std::size_t place = 0; place < cells_.size();) {
-      if (has_difference(cells_[place]) || cells_[place].is_relative()) {
-        ++place;
-        continue;
-      }
-      const RecordId id = cells_[place].id;
-      while (place > 0 && cells_[place - 1].id == id) --place;
-      for (; place < cells_.size() && cells_[place].id == id; ++place)
-        ++fields_[cells_[place].field].beside_whole;
-    }
-    for (FieldEdits& field : fields_) field.is_free = field.is_free && 2 * field.beside_whole <= field.count;
     for (EditCell& cell : cells_) {
       if (!has_difference(cell)) continue;
       cell.value = wrapping_subtract(cell.value, cell.old);

@@ -75,13 +75,14 @@ TEST_F(EditForms, CellsThatGainLoseOrResizeAValueStayWholeBesideMasks) {
   EXPECT_EQ(reversible(kText), kCount - 3);
 }
 
-TEST_F(EditForms, TextsThatRepeatStayWholeAndSoDoTheNumbersBesideThem) {
+TEST_F(EditForms, TextsThatRepeatStayWholeButTheNumbersBesideThemAreDifferences) {
   const std::array texts{drawn(40), drawn(40)};
   for (RecordId id = 0; id < kCount; ++id) {
     edit(id, kNumber, id * id * id % 1009, 5000);
     edit(id, kText, texts[id % 2], texts[1 - id % 2]);
   }
-  EXPECT_EQ(reversible(kText) + reversible(kNumber), 0);
+  EXPECT_EQ(reversible(kText), 0);
+  EXPECT_EQ(reversible(kNumber), kCount);
 }
 
 TEST_F(EditForms, AnyMaskCanBeReadWithoutTheOthers) {
