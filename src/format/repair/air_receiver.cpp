@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/record/limits.h"
-#include "format/wire/digest_pair.h"
 
 namespace kestrel::repair {
 namespace {
@@ -18,12 +17,6 @@ constexpr std::size_t kHeldDivisor = 256;
 constexpr Duration kPortsApart = std::chrono::milliseconds(20);
 
 bool is_seal(Flow flow) { return flow == Flow::kSeals || flow == Flow::kManifests; }
-
-void hash_together(wire::RowPacket& one, wire::RowPacket& other) {
-  const auto digests = wire::short_digests_of(one.row, other.row);
-  one.digest = digests[0];
-  other.digest = digests[1];
-}
 
 }  // namespace
 
@@ -74,9 +67,9 @@ void AirReceiver::receive(ByteView datagram, Instant arrival, const OnBlock& on_
     may_hold = false;
   }
   if (claimed && claimed->channel == channel_ && is_spare_sum(claimed->id.flow, may_hold)) return;
-  if (claimed && claimed->id.flow == Flow::kBulk && claimed->channel == channel_)
-    return receive_bulk(datagram, {claimed->id, claimed->body}, arrival, on_block, may_hold);
-  take_unpaired(on_block);
+  if (claimed && claimed->id.flow == Flow::kBulk && claimed->channel == channel_ &&
+      bulk_.take({claimed->id, claimed->body}, arrival, on_block))
+    return;
   const std::optional<wire::AirPacket> packet = read(datagram);
   if (!packet) return;
   checker_.pass_time(arrival);
@@ -93,36 +86,6 @@ void AirReceiver::receive(ByteView datagram, Instant arrival, const OnBlock& on_
   if (!may_hold || held_bodies_.size() > most_held_bytes_) flush(on_block, on_row);
 }
 
-void AirReceiver::receive_bulk(ByteView datagram, wire::RowPacket packet, Instant arrival,
-                               const OnBlock& on_block, bool may_hold) {
-  if (may_hold && bulk_.passes_over(packet.id)) return;
-  if (may_hold && unpaired_.empty() && datagram.size() <= most_held_bytes_) {
-    unpaired_.assign(datagram.begin(), datagram.end());
-    unpaired_arrival_ = arrival;
-    return;
-  }
-  take_unpaired(on_block, &packet);
-  take_bulk(datagram, packet, arrival, on_block);
-}
-
-void AirReceiver::take_unpaired(const OnBlock& on_block, wire::RowPacket* partner) {
-  if (unpaired_.empty()) return;
-  Bytes datagram = std::exchange(unpaired_, {});
-  const wire::AirPacket claimed = wire::peek_packet(datagram).value();
-  wire::RowPacket packet{claimed.id, claimed.body};
-  if (partner != nullptr) hash_together(packet, *partner);
-  take_bulk(datagram, packet, unpaired_arrival_, on_block);
-  datagram.clear();
-  if (partner != nullptr) unpaired_ = std::move(datagram);  // More are likely to follow.
-}
-
-void AirReceiver::take_bulk(ByteView datagram, const wire::RowPacket& packet, Instant arrival,
-                            const OnBlock& on_block) {
-  if (bulk_.take(packet, arrival, on_block) || !read(datagram)) return;
-  checker_.pass_time(arrival);
-  bulk_.keep(packet, arrival);
-}
-
 bool AirReceiver::passes_over(ByteView enciphered, bool may_hold) {
   const std::optional<wire::AirPacket> claimed = wire::peek_packet(enciphered);
   if (!claimed || claimed->channel != channel_) return false;
@@ -134,8 +97,6 @@ bool AirReceiver::passes_over(ByteView enciphered, bool may_hold) {
 }
 
 void AirReceiver::flush(const OnBlock& on_block, const OnRow& on_row) {
-  take_unpaired(on_block);
-  unpaired_ = Bytes();
   const std::vector<Held> held = std::exchange(held_, {});
   const Bytes bodies = std::exchange(held_bodies_, {});
   if (!held.empty()) last_held_bytes_ = bodies.size();
@@ -147,20 +108,7 @@ void AirReceiver::flush(const OnBlock& on_block, const OnRow& on_row) {
     const std::optional<wire::Seal> seal = wire::read_seal(feed_, packet_of(each));
     if (seal && !seals_.has_had(each.id, *seal)) checker_.preview(*seal);
   }
-  const auto is_row = [](const Held& each) { return each.id.flow == Flow::kReportRows; };
-  for (std::span left = held; !left.empty();) {
-    const bool is_pair = on_row && left.size() > 1 && is_row(left[0]) && is_row(left[1]);
-    if (is_pair) {
-      wire::RowPacket first{left[0].id, packet_of(left[0]).body};
-      wire::RowPacket second{left[1].id, packet_of(left[1]).body};
-      hash_together(first, second);
-      on_row(first, left[0].arrival);
-      on_row(second, left[1].arrival);
-    } else {
-      take(packet_of(left[0]), left[0].arrival, on_block, on_row);
-    }
-    left = left.subspan(is_pair ? 2 : 1);
-  }
+  for (const Held& each : held) take(packet_of(each), each.arrival, on_block, on_row);
   checker_.forget_previews();
 }
 
@@ -182,6 +130,7 @@ void AirReceiver::take(const wire::AirPacket& packet, Instant arrival, const OnB
       if (on_row) on_row({packet.id, packet.body}, arrival);
       return;
     case Flow::kBulk:
+      return bulk_.keep({packet.id, packet.body}, arrival);
     case Flow::kKeys:
       return;
   }
@@ -240,7 +189,7 @@ void AirReceiver::shrink(std::size_t bytes) {
 }
 
 std::size_t AirReceiver::memory_bytes() const {
-  return held_bodies_.capacity() + unpaired_.capacity() + seals_.memory_bytes() + manifests_.memory_bytes() + bulk_.memory_bytes();
+  return held_bodies_.capacity() + seals_.memory_bytes() + manifests_.memory_bytes() + bulk_.memory_bytes();
 }
 
 wire::ReceiverCounters AirReceiver::counters() const {

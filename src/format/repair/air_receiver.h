@@ -21,7 +21,6 @@ class AirReceiver {
 
   /// With `may_hold`, a seal of reports and the rows behind it may wait for flush(), so that one signature
   /// check does for many. It also says that the reports so far need no repair, so long sums go unread.
-  /// A bulk packet may then wait too, for the next datagram, so that two are hashed at once.
   void receive(ByteView datagram, Instant arrival, const OnBlock& on_block, const OnRow& on_row = nullptr,
                bool may_hold = false);
   void flush(const OnBlock& on_block, const OnRow& on_row = nullptr);
@@ -64,11 +63,6 @@ class AirReceiver {
   [[nodiscard]] bool is_spare_sum(wire::Flow flow, bool may_hold) const {
     return flow == wire::Flow::kLongSums && may_hold && held_.empty();
   }
-  void receive_bulk(ByteView datagram, wire::RowPacket packet, Instant arrival, const OnBlock& on_block,
-                    bool may_hold);
-  void take_bulk(ByteView datagram, const wire::RowPacket& packet, Instant arrival, const OnBlock& on_block);
-  /// Takes the bulk packet that waits, if any. With a partner, it works out that one's digest too.
-  void take_unpaired(const OnBlock& on_block, wire::RowPacket* partner = nullptr);
   /// The packet, if it is sound and of this channel.
   std::optional<wire::AirPacket> read(ByteView datagram);
   /// Whether it is a seal that may retire the present key.
@@ -87,8 +81,6 @@ class AirReceiver {
   std::vector<Held> held_;
   Bytes held_bodies_;
   std::size_t last_held_bytes_ = 0;
-  Bytes unpaired_;  ///< A bulk datagram that waits for a partner, if there is one.
-  Instant unpaired_arrival_;
   /// Only seals name their feed, so other packets are told by these tags.
   std::optional<std::uint8_t> own_sender_;
   std::optional<std::uint8_t> earlier_sender_;  ///< Its seals may come late, after a takeover.

@@ -234,8 +234,8 @@ ByteView RowLog::add(std::uint64_t row, ByteView bytes) {
   });
   fill_hole(row);
   after_newest_ = std::max(after_newest_, row + 1);
-  // The coming rows' places are cold, and can be fetched while those rows are hashed, which is in pairs.
-  each_part((row + 2) * width_, width_, [](ByteView part) { prefetch(part); });
+  // The next row's place is cold, and can be fetched while that row is hashed.
+  each_part((row + 1) * width_, width_, [](ByteView part) { prefetch(part); });
   return scratch_;
 }
 

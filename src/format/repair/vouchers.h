@@ -54,7 +54,7 @@ class Vouchers {
     if (!found) return false;
     Voucher* voucher = *found;
     if (voucher == nullptr) return true;
-    if ((packet.digest ? *packet.digest : wire::short_digest_of(packet.row)) != voucher->digest) return false;
+    if (wire::short_digest_of(packet.row) != voucher->digest) return false;
     voucher->used = true;
     use(voucher->role, packet);
     return true;

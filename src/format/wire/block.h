@@ -39,7 +39,6 @@ struct Block {
 struct RowPacket {
   PacketId id;
   ByteView row;
-  std::optional<ShortDigest> digest;  ///< Of the row, if that has been worked out beside another's.
 };
 
 /// How long a receiver waits for the rest of what it has a part of. A second line may be that late.
