@@ -54,6 +54,7 @@ void BulkDecoder::count_losses(const wire::BulkWindow& window, std::uint64_t end
 void BulkDecoder::follow(const wire::BulkWindow& window, std::uint64_t end, const DecoderRoom& room) {
   if (end < rows_.end()) return;
   count_losses(window, end);
+  running_.allow_waiting(room.waiting_rows);
   const bool reshaped = window.reach != window_.reach || window.spacing != window_.spacing;
   // The rows of the last manifest may still be on their way.
   const std::uint64_t on_their_way =
@@ -206,7 +207,7 @@ bool BulkDecoder::wants(const Sum& sum) {
 
 bool BulkDecoder::passes_over(const Sum& sum) {
   if (wants(sum) && (running_.has(sum) || !can_wait(sum))) return false;
-  running_.take(sum);
+  running_.drop(sum);
   return true;
 }
 
@@ -263,6 +264,7 @@ void BulkDecoder::give_up_beyond(std::size_t bytes) {
 }
 
 void BulkDecoder::stop_running_beyond(std::size_t bytes) {
+  if (running_bytes() > bytes) running_.free_waiting_rows();
   std::size_t left = running_bytes();
   for (const bool short_too : {false, true}) {
     running_.drop_if([&](const Sum& sum) {

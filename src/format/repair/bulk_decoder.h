@@ -16,6 +16,7 @@ struct DecoderRoom {
   std::size_t running = 0;
   std::size_t running_long = 0;     ///< Of that, for long sums.
   std::size_t in_cache = SIZE_MAX;  ///< It does not count on the cache for a longer window.
+  std::size_t waiting_rows = 0;     ///< For the rows that wait to be added to running sums together.
 };
 
 /// It is given only rows and sums that are vouched for, and checks each row that it solves for.

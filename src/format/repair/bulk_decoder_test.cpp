@@ -37,6 +37,39 @@ TEST(Sum, IsAsTheFormatSays) {
   EXPECT_EQ(write_check(9, row), 3114587386);
 }
 
+TEST(RunningSums, AreTheirRowsTermsHoweverManyRunAndInWhateverOrderRowsCome) {
+  constexpr std::size_t kRowBytes = 100;
+  const auto bytes_of = [](std::uint64_t row) {
+    Bytes bytes(kRowBytes);
+    for (std::size_t at = 0; at < bytes.size(); ++at) bytes[at] = coefficient(row, at);
+    return bytes;
+  };
+  for (const auto& [reach, class_bits] : {std::pair(16U, 0), {200, 0}, {900, 0}, {1500, 2}}) {
+    const wire::BulkWindow window{reach, reach, reach, static_cast<std::uint8_t>(class_bits), 4};
+    RunningSums running(kRowBytes);
+    running.allow_waiting(60 * kRowBytes);
+    std::vector<Sum> sums;
+    for (std::uint64_t end = reach + 4; end <= 3 * reach; end += 4) sums.emplace_back(window, end, 1);
+    for (std::uint64_t first = 0; first < 3 * reach; first += 4) {
+      for (const Sum& sum : sums) {
+        if (sum.first() / 4 == first / 4) running.open(sum);
+      }
+      for (const std::uint64_t place : {2, 0, 3, 1}) running.add(first + place, bytes_of(first + place));
+      running.drop_if([](const Sum&) { return false; });
+      if (first % 500 == 0) running.free_waiting_rows();
+      const auto ended = std::ranges::find(sums, first + 4, &Sum::end);
+      if (ended == sums.end()) continue;
+      Bytes total(kRowBytes);
+      ended->each_term(0, [&](std::uint64_t row, std::uint8_t factor) {
+        wire::add_multiple(factor, bytes_of(row), total);
+      });
+      ASSERT_EQ(running.take(*ended), total) << reach << " at " << first;
+    }
+    running.drop_if([](const Sum&) { return false; });
+    EXPECT_EQ(running.memory_bytes(), 0);
+  }
+}
+
 TEST(BulkDecoder, GivesUpEquationsThatPileUpInAFullCacheThoughTheirRowsAreTheNewest) {
   constexpr wire::BulkWindow kWindow{.reach = 32, .spacing = 8, .sums = 8};
 

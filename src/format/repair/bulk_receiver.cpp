@@ -25,6 +25,8 @@ constexpr std::size_t kShortReachDivisor = 16;
 /// For a stream's running short sums, and for the long ones of pages that the cache does not keep.
 constexpr std::size_t kShortSumsDivisor = 4;
 constexpr std::size_t kLongSumsDivisor = 16;
+/// For the rows that wait for those sums. That only saves time, so a small cache has room for none.
+constexpr std::size_t kWaitingRowsDivisor = 1024;
 /// The stream of the keys has a longer window only where the first group fills the cache. Its pages are then
 /// evicted soon, and any snapshot has the cache refuse the keys among them.
 constexpr std::size_t kCachedKeysDivisor = 4;
@@ -149,6 +151,7 @@ DecoderRoom BulkReceiver::room_of(wire::BulkStream stream) const {
     for_long = 0;
   DecoderRoom room{copied_window_bytes(cache), cache / kShortReachDivisor,
                    cache / kShortSumsDivisor + for_long, for_long};
+  room.waiting_rows = cache / kWaitingRowsDivisor;
   if (stream == wire::kQuickStream) room.in_cache = cache / kCachedKeysDivisor;
   if (stream == wire::kFlatStream && memory_.lasting_page_bytes) room.in_cache = memory_.lasting_page_bytes();
   return room;

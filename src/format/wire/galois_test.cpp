@@ -38,7 +38,7 @@ TEST_P(Galois, AddsEveryMultipleOfARow) {
 
 TEST_P(Galois, AddsManyRowsAtOnceOnEveryPath) {
   for (const auto add : {add_multiples, add_multiples_by_tables}) {
-    for (const std::size_t count : {0, 1, 7, 8, 9, 300}) {
+    for (const std::size_t count : {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 14, 300}) {
       const Bytes factors = random_bytes(count);
       Bytes sum = random_bytes(row_bytes);
       Bytes expected = sum;

@@ -56,7 +56,12 @@ void add_with_gfni(ByteView factors, std::span<const std::uint8_t* const> rows, 
   constexpr std::size_t kAtOnce = 8;
   std::size_t row = 0;
   for (; row + kAtOnce <= rows.size(); row += kAtOnce) add_rows<kAtOnce>(&factors[row], &rows[row], sum);
-  for (; row < rows.size(); ++row) add_rows<1>(&factors[row], &rows[row], sum);
+  const std::size_t left = rows.size() - row;
+  if (left >= 4) add_rows<4>(&factors[row], &rows[row], sum);
+  row += left & 4U;
+  if (left % 4 == 3) add_rows<3>(&factors[row], &rows[row], sum);
+  if (left % 4 == 2) add_rows<2>(&factors[row], &rows[row], sum);
+  if (left % 4 == 1) add_rows<1>(&factors[row], &rows[row], sum);
 }
 
 }  // namespace
