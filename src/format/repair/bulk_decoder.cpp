@@ -220,15 +220,19 @@ void BulkDecoder::take_sum(const Sum& sum, ByteView bytes, wire::Checksum checks
   Writer(rest).fixed(checks);
   if (running) wire::add_multiple(1, *running, rest);
   std::vector<LinearSystem::Term> known;
-  known.reserve(running ? 0 : kUsualTerms);
+  known.reserve(kUsualTerms);
+  // A running sum has all that came before the first missing row.
+  sum.each_term(running ? rows_.first_missing(sum.first()) : 0, [&](std::uint64_t row, std::uint8_t factor) {
+    rows_.expect_use_of(row);
+    known.push_back({{row}, factor});
+  });
   std::vector<LinearSystem::Term> unknown;
   std::size_t gone = 0;
-  sum.each_term(0, [&](std::uint64_t row, std::uint8_t factor) {
-    if (gone > kMostGoneRows) return;
-    const State state = rows_.state(row);
-    if (running && state != State::kMissing) return;
-    (state == State::kThere ? known : unknown).push_back({{row}, factor});
-    gone += state == State::kGone ? 1 : 0;
+  std::erase_if(known, [&](const LinearSystem::Term& term) {
+    const State state = rows_.state(term.first.row);
+    if (running ? state == State::kMissing : state != State::kThere) unknown.push_back(term);
+    gone += !running && state == State::kGone ? 1 : 0;
+    return running || state != State::kThere;
   });
   if (gone > kMostGoneRows) return;
   rows_.add_up(known, rest);

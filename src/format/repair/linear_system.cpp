@@ -12,6 +12,34 @@ constexpr std::size_t kColumnsAtOnce = 64;
 
 bool is_nonzero(std::uint8_t coefficient) { return coefficient != 0; }
 
+/// No equation changes the coefficient at another's pivot. So all the factors are known at the start, and the
+/// equations, which are seldom in the processor's cache, can be read side by side.
+template <typename Equation>
+void clear_pivots(Equation& given, const std::vector<Equation>& equations) {
+  for (const Equation& equation : equations) {
+    if (given.coefficients[equation.pivot] != 0)
+      given.sum.resize(std::max(given.sum.size(), equation.sum.size()));
+  }
+  Bytes factors;
+  std::vector<const std::uint8_t*> coefficients;
+  std::vector<const std::uint8_t*> sums;
+  factors.reserve(equations.size());
+  coefficients.reserve(equations.size());
+  sums.reserve(equations.size());
+  for (const Equation& equation : equations) {
+    const std::uint8_t factor = given.coefficients[equation.pivot];
+    if (factor == 0 || equation.sum.size() < given.sum.size()) {
+      given.add(factor, equation);
+    } else {
+      factors.push_back(factor);
+      coefficients.push_back(equation.coefficients.data());
+      sums.push_back(equation.sum.data());
+    }
+  }
+  wire::add_multiples(factors, coefficients, given.coefficients);
+  wire::add_multiples(factors, sums, given.sum);
+}
+
 }  // namespace
 
 void LinearSystem::Equation::add(std::uint8_t factor, const Equation& other) {
@@ -57,7 +85,7 @@ std::vector<LinearSystem::Solution> LinearSystem::add(std::span<const Term> term
   for (const Term& term : terms) open_column(term.first);
   Equation given{.coefficients = Bytes(width()), .sum = std::move(sum)};
   for (const auto& [unknown, coefficient] : terms) given.coefficients[column_of(unknown)] = coefficient;
-  for (const Equation& equation : equations_) given.add(given.coefficients[equation.pivot], equation);
+  clear_pivots(given, equations_);
   const auto pivot = std::ranges::find_if(given.coefficients, is_nonzero);
   if (pivot == given.coefficients.end()) return {};
 
@@ -94,6 +122,8 @@ void LinearSystem::forget_before(std::uint64_t row) {
 }
 
 bool LinearSystem::involves(std::uint64_t row) const {
+  // Every row asks, and is nearly always later than all of these.
+  if (columns_.empty() || row > columns_.back().row) return false;
   const std::size_t column = column_of({row, 0});
   return column < columns_.size() && columns_[column].row == row;
 }

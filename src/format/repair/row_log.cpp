@@ -60,6 +60,12 @@ RowLog::State RowLog::state(std::uint64_t row) const {
   return has_come(row) && each_part(row * width_, width_, [](ByteView) {}) ? State::kThere : State::kGone;
 }
 
+void RowLog::expect_use_of(std::uint64_t row) const {
+  if (row - first_ < rows_.size()) __builtin_prefetch(&rows_[row - first_]);
+  if (const std::uint64_t place = chunk_of(row * width_) - first_chunk_; place < tickets_.size())
+    __builtin_prefetch(&tickets_[place]);
+}
+
 std::span<const RowLog::Hole> RowLog::holes_from(std::uint64_t row) const {
   return {std::ranges::upper_bound(holes_, row, {}, &Hole::end), holes_.end()};
 }
@@ -339,7 +345,6 @@ void RowLog::add_up(std::span<const LinearSystem::Term> terms, std::span<std::ui
       if (part.size() < width_) {
         wire::add_multiple(factor, part, body.subspan(std::exchange(done, done + part.size())));
       } else {
-        __builtin_prefetch(part.data());
         bodies.factors.push_back(factor);
         bodies.rows.push_back(part.data());
       }

@@ -38,7 +38,9 @@ class RowLog {
   [[nodiscard]] std::uint64_t first() const { return first_; }
   [[nodiscard]] std::uint64_t end() const { return first_ + rows_.size(); }
   [[nodiscard]] State state(std::uint64_t row) const;
-  /// How many are, from one row up to another.
+  /// Asks the processor for what state() will need, so that the misses of its cache overlap.
+  void expect_use_of(std::uint64_t row) const;
+  /// How many are missing, from one row up to another.
   [[nodiscard]] std::size_t missing(std::uint64_t from, std::uint64_t to) const;
   [[nodiscard]] std::size_t missing() const { return missing_; }
   /// The first that is, from a row on, or else the later of that row and end().

@@ -26,7 +26,8 @@ std::array<std::uint64_t, 256> bit_matrices() {
 
 template <std::size_t kRows>
 [[gnu::target("gfni,avx512bw")]] void add_rows(const std::uint8_t* factors, const std::uint8_t* const* rows,
-                                               std::span<std::uint8_t> sum) {
+                                               std::span<std::uint8_t> sum,
+                                               std::span<const std::uint8_t* const> coming = {}) {
   static const std::array<std::uint64_t, 256> kMatrices = bit_matrices();
   struct Term {
     __m512i matrix;
@@ -38,6 +39,8 @@ template <std::size_t kRows>
   // Some processors are several times slower with a mask, so only the last vector has one.
   std::size_t at = 0;
   for (; at + sizeof(__m512i) <= sum.size(); at += sizeof(__m512i)) {
+    // A row is too short for the processor to notice that it is being read in order.
+    for (const std::uint8_t* row : coming) __builtin_prefetch(row + at, 0, 2);
     __m512i total = _mm512_loadu_si512(&sum[at]);
 #pragma GCC unroll 8
     for (const Term& term : terms)
@@ -55,7 +58,10 @@ template <std::size_t kRows>
 void add_with_gfni(ByteView factors, std::span<const std::uint8_t* const> rows, std::span<std::uint8_t> sum) {
   constexpr std::size_t kAtOnce = 8;
   std::size_t row = 0;
-  for (; row + kAtOnce <= rows.size(); row += kAtOnce) add_rows<kAtOnce>(&factors[row], &rows[row], sum);
+  for (; row + kAtOnce <= rows.size(); row += kAtOnce) {
+    const std::span later = rows.subspan(row + kAtOnce);
+    add_rows<kAtOnce>(&factors[row], &rows[row], sum, later.first(std::min(later.size(), kAtOnce)));
+  }
   const std::size_t left = rows.size() - row;
   if (left >= 4) add_rows<4>(&factors[row], &rows[row], sum);
   row += left & 4U;
