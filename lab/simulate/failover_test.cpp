@@ -415,14 +415,17 @@ TEST(FailoverSimulation, TheAirLeavesTheOnlyServerThatStalls) {
 }
 
 TEST(FailoverSimulation, MonitorsThatWaitForAProcessorCauseNoTakeover) {
-  for_seeds(1, {}, [](Cluster& cluster) {
-    for (int round = 0; round < 5; ++round) {
-      const Time until = cluster.now + cluster.between(400ms, 1100ms);
-      for (Troubles& machine : cluster.machines) machine.monitor_starved_until = until;
-      cluster.run(3s);
-    }
-    EXPECT_EQ(cluster.epoch(), 1);
-  });
+  // Where no standby may probe, the air is handed over with no sign that it would be heard.
+  for (const bool may_probe : {true, false}) {
+    for_seeds(1, {.may_probe = may_probe}, [&](Cluster& cluster) {
+      for (int round = 0; round < 5; ++round) {
+        const Time until = cluster.now + cluster.between(400ms, 1100ms);
+        for (Troubles& machine : cluster.machines) machine.monitor_starved_until = until;
+        cluster.run(3s);
+      }
+      EXPECT_EQ(cluster.epoch(), 1) << may_probe;
+    });
+  }
 }
 
 TEST(FailoverSimulation, CommitsThatAreErraticEverywhereCauseNoTakeoverOnceThatIsKnown) {
