@@ -52,7 +52,7 @@ class BufferedAir : public testing::Test {
       packets.erase(rest.begin(), rest.end());
     }
     ++(reports_alone ? drains_of_reports : whole_drains);
-    auto [stall, stalls] = std::exchange(next_stalls, {});
+    auto [stall, stalls] = reports_alone ? decltype(next_stalls)() : std::exchange(next_stalls, {});
     lock.unlock();
     for (const auto& packet : packets) {
       sink({packet.first, packet.second});
