@@ -50,6 +50,17 @@ Each row is one run of 135 s on one core, with both builds side by side on the s
 The recording is too short to show a second turn. Mending the pages that 0.7.0 gave up costs processor time: in the first case a terminal took 4.8 s against 4.4.
 Forced on in eight terminals, skimming by itself took them from about 3.4% of a core to 2.3%.
 
+These are single runs of the whole bench, with 16 terminals and stalls of 20 to 300 ms for a quarter of the time, on three busy cores. None broke a promise or had a takeover.
+
+| Market | Stalled | Whole records: median, longest | The study's figures for 0.7.0 |
+|---|---|---|---|
+| `memo` at scale 0.25 | Terminals | 48.7, 49.2 s | 84 to 100 s, and 114 s or open |
+| The same, with the other changes of this release so far | Terminals, servers and link | 75, 82 s | Most were open. |
+| `wide` at full size, half of the terminals | Terminals | 0.05, 0.32 s | The other half were 0.7.0's, and took 0.06, 0.47 s. |
+| `wide` at scale 0.25 | Terminals | 0.67, 1.9 s | |
+
+With everything stalled no read lost a turn: all took 73 to 82 s, which is the air that stalled servers lose. The small `wide` probably does not quite fit its cache, but we ran it neither without stalls nor on 0.7.0.
+
 ## Wrong guesses
 
 - We first called a terminal behind once its backlog had stood for a second. The seeded test showed that a slow processor which is catching up after a long pause meets that. It must also fail to gain.
