@@ -121,11 +121,26 @@ Parcels OwedAir::answered(const wire::RelayAnswer& answer, Instant now) {
     if (is_passed && is_overdue(each.time, now)) count(each, false);
   }
   std::erase_if(sent_, is_named);
+  find_holes();
 
   const Instant keys_sure = owed_keys_.empty() ? named_time_ : std::min(named_time_, owed_keys_.front());
   keys_.review(keys_sure, settings_.turn_of_keys);
   end_span(now);
   return released;
+}
+
+void OwedAir::find_holes() {
+  const Sent* before = nullptr;
+  for (Sent& each : sent_) {
+    if (each.place >= named_place_) return;
+    const Duration length = named_time_ - each.time;
+    if (!each.is_in_short_hole) {
+      each.is_in_short_hole = before != nullptr && before->place + 1 == each.place
+                                  ? before->is_in_short_hole
+                                  : length > kUsualWaitForAnswer && length <= kWorthSendingAgain;
+    }
+    before = &each;
+  }
 }
 
 void OwedAir::note_named(Sent& packet, Instant now) {
@@ -167,7 +182,8 @@ std::vector<Bytes> OwedAir::take_due(std::size_t bytes, Instant now) {
   std::vector<Bytes> due;
   // Only a later packet's name shows that one is missing, so a relay that is down is sent nothing twice.
   auto each = std::ranges::lower_bound(sent_, now - kWorthSendingAgain, {}, &Sent::time);
-  for (std::size_t taken = 0; taken < bytes && each != sent_.end() && each->place < named_place_; ++each) {
+  std::size_t taken = 0;
+  for (; taken < bytes && each != sent_.end() && each->place < named_place_; ++each) {
     const Instant last = each->sent_again.value_or(each->time);
     const bool is_due = is_overdue(last, now) || (each->sent_again && now - last >= kMostBetweenTries);
     if (each->kind > Kind::kKeys || !is_due) continue;
@@ -177,6 +193,14 @@ std::vector<Bytes> OwedAir::take_due(std::size_t bytes, Instant now) {
     for (auto other = sent_.begin(); each->kind == Kind::kSeal && other != sent_.end(); ++other) {
       if (other->parcel->name == each->parcel->name) other->sent_again = now;
     }
+    taken += wire::air_bytes(due.emplace_back(each->parcel->datagram));
+  }
+  for (each = sent_.begin(); taken < bytes && each != sent_.end() && each->place < named_place_; ++each) {
+    // What the monitors lack too is sent again to everybody, as LostRows.
+    if (each->kind != Kind::kBulk || each->is_in_short_hole != true || each->parcel->awaited > 0 ||
+        !is_overdue(each->sent_again.value_or(each->time), now))
+      continue;
+    each->sent_again = now;
     taken += wire::air_bytes(due.emplace_back(each->parcel->datagram));
   }
   return due;

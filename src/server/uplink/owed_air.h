@@ -3,6 +3,8 @@
 // A packet is vital if a terminal needs it to go on reading the records that it holds: a seal or a row of the
 // reports, or a seal of keys. Each is owed until the relay names it, and is sent again while a terminal could
 // still use it. One that is never named is lost, and no sum is counted on to mend it.
+//
+// Pages are not owed. But the sums cannot mend a hole in them, so its packets go again as well.
 #pragma once
 
 #include <deque>
@@ -44,7 +46,8 @@ class OwedAir {
   bool is_news(const wire::RelayAnswer& answer);
   /// Gives what that releases, in the order of its sending.
   Parcels answered(const wire::RelayAnswer& answer, Instant now);
-  /// Gives the oldest that are due to be sent again, until they take `bytes` of the air or more.
+  /// Gives the oldest that are due to be sent again, until they take `bytes` of the air or more. Pages go
+  /// last.
   std::vector<Bytes> take_due(std::size_t bytes, Instant now);
   /// What has waited too long for its name is lost.
   void expire(Instant now);
@@ -85,6 +88,7 @@ class OwedAir {
     ChannelIndex channel = kRestChannel;
     bool is_awaited = false;
     bool is_counted = false;
+    std::optional<bool> is_in_short_hole;  ///< Known once a later packet has been named.
 
     [[nodiscard]] bool is_of_reports() const { return kind <= Kind::kRow; }
   };
@@ -104,6 +108,8 @@ class OwedAir {
   };
 
   static Kind kind_of(ByteView datagram);
+  /// Finds the runs of lost packets that are no ordinary loss, and too short to need a replay.
+  void find_holes();
   void note_owed(const Sent& packet);
   void note_named(Sent& packet, Instant now);
   void count(Sent& packet, bool came);

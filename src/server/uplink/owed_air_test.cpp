@@ -147,6 +147,41 @@ TEST_F(AirForARelay, ReachesTheMonitorsAsItIsNamedButForAFewLostPages) {
   EXPECT_EQ(answer(), wanted);
 }
 
+TEST_F(AirForARelay, HasThePagesOfAShortHoleSentAgainIfTheMonitorsCannotMissThem) {
+  struct Case {
+    Duration hole;
+    std::size_t awaited;  ///< By the monitors.
+    bool goes_again;
+  };
+  for (const auto& [hole, awaited, goes_again] :
+       {Case{40ms, 0, false}, {600ms, 0, true}, {600ms, 1, false}, {1500ms, 0, false}}) {
+    air_for(3s);
+    passes = [](Flow, ChannelIndex) { return false; };
+    const std::shared_ptr<Parcel> first = send(Flow::kBulk);
+    first->awaited = awaited;
+    air_for(hole);
+    const std::shared_ptr<Parcel> last = send(Flow::kBulk);
+    drop_nothing();
+    air_for(200ms);
+    EXPECT_EQ(repeated.contains(first->name), goes_again) << seconds(hole);
+    EXPECT_EQ(repeated.contains(last->name), goes_again || awaited > 0) << seconds(hole);
+  }
+}
+
+TEST_F(AirForARelay, HasItsReportsSentAgainBeforeAnyPage) {
+  air_for(1s);
+  passes = [](Flow, ChannelIndex) { return false; };
+  send(Flow::kBulk)->awaited = 0;
+  now += 300ms;
+  const std::shared_ptr<Parcel> row = send(Flow::kReportRows);
+  now += 100ms;
+  drop_nothing();
+  send(Flow::kSeals);
+  answer();
+  EXPECT_EQ(owed.take_due(1, now), std::vector<Bytes>{row->datagram});
+  EXPECT_EQ(owed.take_due(1, now).size(), 1);
+}
+
 TEST_F(AirForARelay, IsNotTakenToBeFarAwayForAPageThatTheMonitorsHadSentAgain) {
   air_for(1s);
   drop(Flow::kBulk);
