@@ -12,6 +12,8 @@ using State = RowLog::State;
 /// A row that has left the window is still solved if the later ones in its equations are. That has this many
 /// more rows to happen in, and half of the window.
 constexpr std::uint64_t kLeastGraceRows = 256;
+/// A hole that is past mending has this part of a window in which to be sent again.
+constexpr std::uint32_t kDoubtDivisor = 4;
 /// A row counts as lost once about this many of its class have followed it, until it is solved for after all.
 constexpr std::uint32_t kRowsForRepair = 200;
 /// A long sum has several times the rows of a short one, and they are colder. So this few losses in each
@@ -115,8 +117,12 @@ bool BulkDecoder::is_overwhelmed() const {
 void BulkDecoder::judge_losses(std::uint64_t passed) {
   // It remembers a window and a half. One that it has room to pin is little work, however much is missing.
   const std::size_t mendable = std::size_t{window_.sums} * window_.classes() * 3 / 2;
-  if (!pins_window_ && rows_.missing() > mendable && rows_.missing(given_up_, passed) > mendable)
-    give_up_before(passed);
+  const auto is_past_mending = [&](std::uint64_t end) {
+    return !pins_window_ && rows_.missing() > mendable && rows_.missing(given_up_, end) > mendable;
+  };
+  // The rows may yet be sent again, and what it was solving for before them must not be lost meanwhile.
+  if (!is_past_mending(doubted_)) doubted_ = is_past_mending(passed) ? passed : 0;
+  if (doubted_ > 0 && passed >= doubted_ + window_.reach / kDoubtDivisor) give_up_before(doubted_);
   const auto aired = static_cast<double>(before(passed, std::exchange(passed_, std::max(passed_, passed))));
   const double kept = std::exp(-aired / (window_.reach * 1.5 + kLeastGraceRows));
   lately_aired_ = (lately_aired_ + aired) * kept;
@@ -202,6 +208,7 @@ bool BulkDecoder::is_usable(const Sum& sum) const {
 
 bool BulkDecoder::wants(const Sum& sum) {
   first_missing_ = rows_.first_missing(first_missing_);
+  if (!sum.is_short() && sum.first() < doubted_) return false;
   return is_usable(sum) && sum.end() <= rows_.end() && rows_.lacks_term_of(sum, first_missing_);
 }
 

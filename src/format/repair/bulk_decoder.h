@@ -111,9 +111,10 @@ class BulkDecoder {
   std::uint64_t unrun_end_ = 0;  ///< The short sums that end up to here may not have been running.
   bool short_of_time_ = false;
   std::map<std::pair<std::uint8_t, std::uint8_t>, LinearSystem>
-      systems_;                      ///< By bits of the class, and class.
-  std::uint64_t arrived_ = 0;        ///< The highest row that has come.
-  std::uint64_t given_up_;           ///< No earlier row is solved for.
+      systems_;                ///< By bits of the class, and class.
+  std::uint64_t arrived_ = 0;  ///< The highest row that has come.
+  std::uint64_t given_up_;     ///< No earlier row is solved for.
+  std::uint64_t doubted_ = 0;  ///< Too many earlier rows are missing for long sums to be worth their work.
   std::uint64_t first_missing_ = 0;  ///< No earlier row is, from that one on and within the window.
   double lately_aired_ = 0;          ///< Rows, fading with each one that airs.
   double lately_came_ = 0;

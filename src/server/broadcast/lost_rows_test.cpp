@@ -5,6 +5,7 @@
 #include <random>
 
 #include "format/repair/air_receiver.h"
+#include "format/repair/test_cache.h"
 #include "server/broadcast/bulk_streams.h"
 
 namespace kestrel::broadcast {
@@ -54,6 +55,8 @@ class LossyUplink : public testing::Test {
   LostRows lost{kOurFeed, kMending};
   std::array<repair::AirReceiver, 2> monitors{monitor(), monitor()};
   std::array<double, 2> monitor_loss{};
+  bool terminal_fades = false;
+  bool keeps_pages = false;  ///< Otherwise the terminal has no use of the long sums.
   Instant now{1h};
   std::size_t new_packets = 0;
   std::size_t repeats = 0;
@@ -85,13 +88,20 @@ class LossyUplink : public testing::Test {
     for (std::size_t index = 0; index < monitors.size(); ++index) {
       if (!chance(monitor_loss.at(index))) monitors.at(index).receive(packet, now, [](const wire::Block&) {});
     }
+    if (terminal_fades) return;
     terminal_.receive(packet, now, [this](const wire::Block& block) {
-      if (block.from_rows) arrivals_.at(wire::as_page(block.payload).value().page) = 1;
+      if (!block.from_rows) return;
+      const wire::PageFrame frame = wire::as_page(block.payload).value();
+      arrivals_.at(frame.page) = 1;
+      if (keeps_pages) cache_.keep(frame.page, frame.coded);
     });
   }
 
-  // It keeps no page, so it has no use of the long sums.
-  repair::AirReceiver terminal_ = monitor();
+  repair::TestCache cache_{settings.terminal_cache_bytes};
+  repair::AirReceiver terminal_{kOurFeed,
+                                wire::public_key_of(kOurRoot),
+                                0,
+                                {settings.terminal_cache_bytes, cache_.chunks(), [] { return true; }}};
   std::vector<int> arrivals_;
   Instant next_word_;
 };
@@ -120,6 +130,18 @@ TEST_F(LossyUplink, NoPageIsLostInBunchesAtRandomTimes) {
     }
     ASSERT_EQ(pages_missing(), 0) << bunch;
   }
+}
+
+TEST_F(LossyUplink, AHoleThatIsPastMendingDoesNotEndTheMendingOfATerminalsOwnBurst) {
+  keeps_pages = true;
+  send(20s);
+  terminal_fades = true;
+  send(60ms);
+  terminal_fades = false;
+  send(200ms);
+  send(2300ms, 1);
+  send(3s);
+  EXPECT_EQ(pages_missing(), 0);
 }
 
 TEST_F(LossyUplink, NothingGoesAgainThatOneMonitorHas) {
