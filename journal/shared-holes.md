@@ -16,7 +16,7 @@ The limit is the plan's wait and the holes' own length. A read meets three or fo
 3. A replay of reports leaves the streams and the disks alone if the monitors' lack of rows reaches back as far as the unheard report, and there is time and air for them all.
 4. A bookmark does not pass a row that is missed, so a successor airs its page.
 
-To a terminal the packets are a second line that is late, which 0.7.0 already takes. Nothing in the air's format or in terminals has changed. Each channel has its own, and an encrypted
+To a terminal the packets are a second line that is late, which 0.7.0 already takes. Nothing in the air's format has changed. Each channel has its own, and an encrypted
 feed enciphers a repeat like any packet. A lone server goes by its own monitor. With no monitor nothing is named, and nothing goes again.
 
 ## Options
@@ -59,3 +59,39 @@ In that simulation, five bunches of 0.6 s:
 A sender that dies 0.7 s after a hole of 1.5 s leaves a wait of 0.89 turns, and of 1.16 without the bookmark's rule.
 
 The handovers had a cause of their own. New streams throw out a run that is sealed and numbered, and the monitors took the gap for the uplink's loss.
+
+On real processes, with `memo` at a quarter of its size, 16 terminals and eleven bunches, 24 reads took these seconds. Each is one run on three cores of a busy machine.
+
+| | Median | Slowest | Takeovers |
+|---|---|---|---|
+| Before | 60.7 | 110 | 4 |
+| Rows sent again, to terminals of 0.7.0 | 51.2 | 103 | 0 |
+
+## The terminal's own bursts
+
+Three of those reads still lost a turn. A terminal gave up on every earlier row as soon as more were missing than its sums could mend, which a hole of 0.7 s is.
+The hole's rows still came, but a burst of its own that it had been mending was lost. It now leaves the long sums aside for a quarter of a window, which costs no work, and gives up only if the rows have not come by then.
+
+This was measured on the flat stream alone, at a quarter of the size, with the shipped sender and 60 shipped receivers. Each lost 0.4% and a burst of 30 ms every 5 s, for 100 s with about eight holes.
+The figures are the receivers that lost any page for good, and the frames that each lost on average.
+
+| Holes | Nothing sent again | Rows sent again | With the terminal's wait too |
+|---|---|---|---|
+| None | | 0, 0 | |
+| 0.3 to 0.7 s | 60, 878 | 7, 3.8 | 0, 0 |
+| 0.7 to 1.5 s | | 60, 86 | 28, 3.5 |
+
+A wrong guess was that the limit on an overwhelmed stream's memory did it. Lifting that as well changed nothing.
+
+## Behind a relay
+
+Where the monitors hear only what a lone relay has named, they name its holes like any others. Otherwise a break on the way to one relay is no monitor's loss. Its answers show the run of
+packets that it lacks, so the pages of a run of 0.15 to 1 s now go to it again, after its reports. Shorter runs are left to the sums, and longer ones need a replay, which takes the disks back. Only unit tests show this, and it was not timed.
+
+## What stands in the way
+
+- After holes of 0.7 to 1.5 s, half of those receivers still lost a few frames from near a hole. That was not traced.
+- A hole of over 2 s takes the disks back and begins new streams, as before. The gap in the packets' numbers may then still move the broadcast.
+- Monitors that share one downlink cannot tell its weather from the uplink's. What their short sums leave goes again, though the terminals' long sums might have mended it.
+- Loss between a relay and its terminals is named by nobody.
+- The bench's tap solves for no row, so a row that the short sums mended makes `cycle_s` read as two turns.
