@@ -4,7 +4,7 @@
 made that 55 s, and one with bursts of 200 ms 62 s.
 
 Figures are from `kestrel-lab grid` with `--slowdown 0 --snapshots 0`, one run each. They are at a quarter of the size unless they say otherwise, and rates are given at full size.
-The bench waits 1.5 to 4 s longer than the grid.
+Before these changes, the bench waited 2 to 4 s longer than the grid.
 
 ## Where the air goes
 
@@ -49,6 +49,7 @@ and we took none of them on the usual link. The waste was on other links and mar
 | Before | `memo`, 10% loss | 54.5 | 55.1 | 41 |
 | The other section's window and long sums follow the declared bursts, and not the steady loss. | | 52.9 | 53.4 | 41 |
 | A seal that vouches for rows gets no more spares than rows would. | | 52.2 | 53.0 | 41 |
+| The same on 30 terminals. The p99 is 53.0. | | 52.4 | 53.5 | 208 |
 | Before | `memo`, bursts of 200 ms | 61.5 | 64.7 | 41 |
 | Four in five of the flat disk's short sums are left out. | | 58.4 | 60.5 | 41 |
 | The same on 40 terminals. The p99 is 60.8, and no read lost a turn. | | 58.4 | 68.5 | 282 |
@@ -66,6 +67,31 @@ A feed that has declared no bursts keeps every sum, and so does a market near th
 **A number's two values are longer than their difference.** Beside a text that airs whole, a number took its shorter form, since its record is named among the old values anyway.
 But its own old value then aired too, in a stream with a sum for every four rows. On `memo-ragged` old values fell from 468 to 339 kB/s, and reports rose from 488 to 521.
 `registry` and `market` take the same bytes as before.
+
+## Other markets
+
+These are the median and the worst wait for whole records, before and after all four changes. Each sender declares its cell's weather. The first row has 148 reads, and the others 4 to 12.
+
+| Case | Before | After |
+|---|---|---|
+| `memo`, 20% loss | 68.0, and some open after 140 | 65.0, 120 |
+| `brief`, the usual link | 44.2, 44.4 | The same |
+| `brief`, 10% loss | 51.0, 51.2 | 49.5, 49.9 |
+| `brief`, bursts of 200 ms | 57.8, 58.0 | 54.5, 54.9 |
+| `memo` at a fiftieth of the size, 10% loss | 76.0, 83.8 | 73.5, 84.1 |
+| The same, bursts of 200 ms | 64.9, 74.1 | 57.1, 67.7 |
+| `wide` at a tenth of the size, 20% loss, from power-on | 48.6, 49.0 | 49.1, 51.1 |
+| The same, bursts of 200 ms | 28.4, 31.2 | The same |
+
+`wide` is 1% slower at 20% loss. Cheaper seals move a few more of its reports into rows, which may take 15% more air than seals.
+
+At a declared 20%, one terminal of 24 lost a turn after the changes, and two before. Its backlog grew to about a fifth of its cache, and pages stayed lost. Rows lost at random would not do that.
+We suppose that it lost manifests, whose sums reach over only a few at this size. We did not trace it, or play it at full size.
+
+## What failed
+
+In bursts of 200 ms, the other section's reports have one and a half short sums in a block. With one, 282 reads took 57.8 s at the median, in place of 58.4.
+But the p99 rose from 60.8 to 62.7 s, and there were a ninth more gaps. That is the commit "Try fewer short sums of reports in long bursts".
 
 ## What was weighed and left
 

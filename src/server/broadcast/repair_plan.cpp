@@ -242,7 +242,7 @@ BySection<RepairPlan> plan_repair(const AirSettings& settings, const RepairLoad&
                       static_cast<std::size_t>(std::min(memory[section], kMostWindowBytes)), air[section],
                       load.interval};
     if (seconds(lasting_wait(load)) > kSlowingWaitSeconds)
-      plans[section].most_short_sums = kShortSumsForSumsShare[section] * declared_sums_share(settings) * (section == kOtherSection ? 0.2 : 1);
+      plans[section].most_short_sums = kShortSumsForSumsShare[section] * declared_sums_share(settings);
   }
   return plans;
 }
