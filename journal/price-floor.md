@@ -48,5 +48,6 @@ No terminal gave up a gap or passed its limit, before or after.
 
 ## What it costs
 
-The busy channel keeps fewer of the other section's reports. A page that is mended late may then be of no use, which costs a read of whole records a turn. One terminal of the six lost by that, and one gained.
+The busy channel has less memory, so it keeps fewer reports and has less room to mend pages. One terminal of the six then waited longer for whole records, and one less long.
+We guessed that pages came later than the shorter ring reached, and counted such pages in two terminals. There were none. With no loss the slower terminal's reads took 47 to 50 s, so we take it to have lost pages for good.
 Prices that take more than half of the room can still be evicted by a burst, down to that half.
