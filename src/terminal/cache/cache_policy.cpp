@@ -46,6 +46,8 @@ constexpr double kWaitingHoldShare = 1.0 / 16;
 /// The pages that tapes' followers have yet to read, of their channel's share. That grows with them if it
 /// can.
 constexpr double kAheadShare = 3.0 / 4;
+/// The pages just after the cursors of programs that page through records.
+constexpr double kCursorsShare = 1.0 / 4;
 constexpr double kOldValuesShare = 1.0 / 4;
 /// Each section's repair window, in a cache that is less than the second share of what the feed expects.
 constexpr double kWindowShare = 1.0 / 6;
@@ -359,6 +361,14 @@ void CachePolicy::weigh_own_market() {
   }
 }
 
+void CachePolicy::keep_cursors(Instant now) {
+  double market = 1;
+  for (GroupSet left = groups_of(kOtherSection) & layout_.all_groups(); left != 0;)
+    market += static_cast<double>(disks_.plan(take_lowest(left)).bytes);
+  // A program may wait a turn for another prefix, and longer if a page is lost.
+  own_market_.keep_cursors(now - 2 * disks_.cycle(), kCursorsShare * static_cast<double>(share_) / market);
+}
+
 void CachePolicy::weigh_ahead() {
   ahead_ = own_market_.limit_ahead(layout_.all_groups(),
                                    std::min(share_of(share_, kAheadShare), cache_bytes_ / 4));
@@ -380,6 +390,7 @@ void CachePolicy::tidy(std::size_t bytes, Instant now) {
   flood_.observe(rings_[kFirstSection].received_bytes() + rings_[kOtherSection].received_bytes(), cycles,
                  share_);
   weigh_ahead();
+  keep_cursors(now);
   recoding_.keep_prices(prices_recoder_, recoding_room());
   cut_reports();
   // A snapshot can still be opened at any version that the ring has.

@@ -155,6 +155,7 @@ class CachePolicy {
   void evict_ahead(Instant now);
   [[nodiscard]] RecodingRoom recoding_room() const;
   void weigh_own_market();
+  void keep_cursors(Instant now);
   void drop_spare_old_values();
   void give_up_old_pages(Section section);
   /// Keeps no reports for the oldest snapshots, until those for the rest take at most this share of the

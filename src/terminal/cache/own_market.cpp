@@ -8,6 +8,7 @@ namespace {
 /// Favouring a sixth of the market makes a scattered read wait up to a fifth longer. Reads that range more
 /// widely get no favour.
 constexpr double kMostFavoured = 1.0 / 6;
+constexpr std::size_t kMostCursors = 16;
 
 }  // namespace
 
@@ -24,6 +25,25 @@ double OwnMarket::unused_favour() const {
   // A channel of few pages has only so many stretches.
   const std::size_t stretches = std::clamp<std::size_t>(pages_.table(kKeyGroup).pages(), 1, kStretches);
   return kMostFavoured - static_cast<double>(repeated_.count()) / static_cast<double>(stretches);
+}
+
+void OwnMarket::note_cursor(KeyRange unread, Instant now) {
+  std::erase_if(cursors_, [&](const Cursor& cursor) { return cursor.unread.upper == unread.upper; });
+  if (cursors_.size() == kMostCursors) cursors_.erase(cursors_.begin());
+  cursors_.push_back({std::move(unread), now});
+}
+
+void OwnMarket::keep_cursors(Instant since, double share) {
+  std::erase_if(cursors_, [&](const Cursor& cursor) { return cursor.noted < since; });
+  cursors_share_ = std::min(share, kMostFavoured);
+}
+
+bool OwnMarket::is_just_after_cursor(const KeyRange& keys) const {
+  return std::ranges::any_of(cursors_, [&](const Cursor& cursor) {
+    return overlap(cursor.unread, keys) &&
+           pages_.share_before(keys.lower) - pages_.share_before(cursor.unread.lower) <=
+               cursors_share_ / static_cast<double>(cursors_.size());
+  });
 }
 
 void OwnMarket::read_ahead(std::vector<KeyRange> ranges) {
@@ -69,7 +89,7 @@ OwnMarket::Ahead OwnMarket::limit_ahead(GroupSet groups, std::size_t most_bytes)
 }
 
 OwnMarket::Claim OwnMarket::claim_of(PageNumber page) const {
-  if ((kept_prefixes_.empty() && !favours_reads() && ahead_.empty()) ||
+  if ((kept_prefixes_.empty() && !has_read_claims() && ahead_.empty()) ||
       pages_.table(kKeyGroup).find(record_id(page, 0)) == nullptr)
     return Claim::kNone;
   const KeyRange range = pages_.range_of(page);
@@ -78,11 +98,12 @@ OwnMarket::Claim OwnMarket::claim_of(PageNumber page) const {
     return range.contains(prefix) || range.lower.starts_with(prefix);
   };
   if (std::ranges::any_of(kept_prefixes_, overlaps)) return Claim::kKept;
-  return favours_reads() && repeated_[stretch_of(range.lower)] ? Claim::kRead : Claim::kNone;
+  const bool is_repeated = favours_reads() && repeated_[stretch_of(range.lower)];
+  return is_repeated || is_just_after_cursor(range) ? Claim::kRead : Claim::kNone;
 }
 
 std::size_t OwnMarket::bytes_with(Claim claim, GroupSet groups, std::size_t usual_bytes) const {
-  if (claim == Claim::kKept ? kept_prefixes_.empty() : !favours_reads()) return 0;
+  if (claim == Claim::kKept ? kept_prefixes_.empty() : !has_read_claims()) return 0;
   std::size_t claimed = 0;
   std::size_t held = 0;
   std::size_t held_bytes = 0;

@@ -101,8 +101,25 @@ TEST_F(NoisyMarket, APrefixThatIsPagedThroughWaitsOnlyOnce) {
 }
 
 TEST_F(NoisyMarket, TwoPrefixesThatArePagedThroughTogetherWaitOnlyOnce) {
-  const double wait = page_through({2000, 31'000});
-  expect_failure("many turns", [&] { EXPECT_LT(wait, planned_wait() * 1.3) << "they take many turns"; });
+  EXPECT_LT(page_through({2000, 31'000}), planned_wait() * 1.3);
+}
+
+TEST_F(NoisyMarket, TheRecordsAfterACursorAreKeptOnlyWhileItIsInUse) {
+  const auto reads_on_at_once = [&](std::size_t from) {
+    return rig.read({.prefix = "K", .limit = 10, .after = numbered_key(from)}, 50ms).has_value();
+  };
+  const Duration cycle = rig.status().cycle;
+  ASSERT_TRUE(rig.read({.prefix = "K", .limit = 10, .after = numbered_key(5000)}, 60s));
+  for (std::size_t step = 1; step <= 8; ++step) {
+    rig.run(cycle / 4);
+    EXPECT_TRUE(reads_on_at_once(5000 + 200 * step)) << step;
+  }
+
+  rig.run(3 * cycle);
+  int at_once = 0;
+  for (std::size_t step = 0; step < 4; ++step, rig.run(cycle / 4))
+    at_once += rig.read({.keys = {numbered_key(6700 + step)}}, 50ms) ? 1 : 0;
+  EXPECT_LT(at_once, 4);
 }
 
 }  // namespace
