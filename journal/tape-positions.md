@@ -25,6 +25,8 @@ The histories part where the first of the two leaves that lineage. If nothing ha
 A position keeps 32 openings and 32 holes, so that it fits in a URL. Past that it joins the two holes with the fewest entries between them. A restore into joined holes withdraws all that lay between, and gives again what the tape still has.
 So the book never keeps an entry that is gone, and each number is accounted for.
 
+A follower also keeps up to 4,096 holes in memory, so only one that resumes is held to the 32. [That came later.](bugs/follower-withdraws-too-much.md)
+
 A seeded test plays 2,000 stories, with appends, expiry, starts of all servers, restores and resumptions between any two questions. It holds each notice to a model of the book.
 
 ## What it costs

@@ -48,7 +48,10 @@ class TapeAndDesk {
     if (draw >= 25 && draw < 30) back_up();
     if (draw == 30 || draw == 31) restart_servers();
     if (draw == 32 || draw == 33) restore();
-    if (draw == 34 && position_) follower_ = TapeFollower(TapePosition::parse(*position_));
+    if (draw == 34) resume();
+  }
+  void resume() {
+    if (position_) follower_ = TapeFollower(TapePosition::parse(*position_));
   }
 
   void begin(TapeFollower follower, bool is_owed_all) {
@@ -65,7 +68,7 @@ class TapeAndDesk {
     if (more) ids.resize(limit);
     const std::optional<TapeFollower::News> news = follower_.take(lineage_, ids, more);
     if (!news) return false;
-    if (position_ && random_() % 10 == 0) {
+    if (position_ && random_() % 10 == 0 && goes_back) {
       follower_.go_back(TapePosition::parse(*position_));
       return false;
     }
@@ -79,7 +82,8 @@ class TapeAndDesk {
 
   [[nodiscard]] bool has_accounted_for_all() const { return accounted_ == tape_.ids; }
 
-  bool is_exact = true;  ///< Whether it may withdraw only what the restore took.
+  bool is_exact = true;   ///< Whether it may withdraw only what the restore took.
+  bool goes_back = true;  ///< Whether it now and then has the follower go back to its last position.
 
  private:
   void enter(const TapeFollower::News& news, std::span<const TapeId> ids) {
@@ -143,6 +147,41 @@ TEST(TapeFollower, KeepsNoWithdrawnEntryThoughItHasMoreHolesThanAPositionHolds) 
     story.catch_up();
     EXPECT_TRUE(story.has_accounted_for_all());
   }
+}
+
+TEST(TapeFollower, WithdrawsOnlyWhatARestoreTookThoughItHasRunThroughManyLosses) {
+  for (std::uint64_t seed = 0; seed < 30 && !HasFailure(); ++seed) {
+    TapeAndDesk story(seed);
+    story.goes_back = false;
+    story.begin(TapeFollower(TapePosition()), true);
+    for (int round = 0; round < 2; ++round) {
+      for (std::size_t hole = 0; hole < 4 * TapePosition::kMostMarks; ++hole) {
+        story.append(5, 2);
+        story.catch_up();
+        story.back_up();
+      }
+      story.restore();
+      story.catch_up();
+      EXPECT_TRUE(story.has_accounted_for_all());
+    }
+    // What it wrote after those restores still serves a follower that resumes.
+    story.is_exact = false;
+    story.resume();
+    story.restore();
+    story.catch_up();
+    EXPECT_TRUE(story.has_accounted_for_all());
+  }
+}
+
+TEST(TapePosition, CountsWhatWasGivenPastTheHolesThatItRemembers) {
+  constexpr std::uint64_t kHoles = TapePosition::kMostHoles + 100;
+  TapePosition position;
+  for (std::uint64_t hole = 0; hole < kHoles; ++hole) {
+    position.pass_over({5, 3 * hole + 1});
+    position.advance({5, 3 * hole + 3});
+  }
+  EXPECT_EQ(TapePosition::parse(position.text()).take_back_after(0), 2 * kHoles);
+  EXPECT_EQ(position.take_back_after(0), 2 * kHoles);
 }
 
 TEST(TapeFollower, CountsNoLossAmongTheEntriesFromBeforeItBegan) {

@@ -35,6 +35,7 @@ TapePosition TapePosition::parse(std::string_view text) {
   for (Hole hole; take_part(rest, kBeforeHole, hole.first) && take_part(rest, ".", hole.last) &&
                   take_part(rest, ".", hole.given);)
     position.holes_.push_back(hole);
+  position.written_holes_ = position.holes_;
   if (position.is_sound() && position.text() == text) return position;
   throw InputError(fmt::format("{} is neither a tape's position nor the id of an entry, such as 1-16004",
                                in_quotes(text)));
@@ -62,7 +63,7 @@ std::string TapePosition::text() const {
     if (openings_.size() > 1 || opening.number > 1)
       text += fmt::format("{}{}.{}", kBeforeOpening, opening.lineage, opening.number);
   }
-  for (const Hole& hole : holes_)
+  for (const Hole& hole : written_holes_)
     text += fmt::format("{}{}.{}.{}", kBeforeHole, hole.first, hole.last, hole.given);
   return text;
 }
@@ -83,21 +84,26 @@ std::uint64_t TapePosition::given() const {
 void TapePosition::pass_over(TapeId place) {
   const std::uint64_t before = std::exchange(place_, place).number;
   if (place.number <= before) return;
-  if (holes_.empty() || holes_.back().last != before || holes_.back().given > 0)
-    holes_.push_back({before + 1});
-  holes_.back().last = place.number;
-  if (holes_.size() > kMostMarks) join_two_holes();
+  add_hole(holes_, {before + 1, place.number}, kMostHoles);
+  add_hole(written_holes_, {before + 1, place.number}, kMostMarks);
 }
 
-// A restore into joined holes withdraws all that was given between them, so those with the fewest are joined.
-void TapePosition::join_two_holes() {
+void TapePosition::add_hole(std::vector<Hole>& holes, const Hole& added, std::size_t most) {
+  if (!holes.empty() && holes.back().last + 1 == added.first && holes.back().given + added.given == 0) {
+    holes.back().last = added.last;
+    return;
+  }
+  holes.push_back(added);
+  if (holes.size() <= most) return;
+  // A restore into joined holes withdraws all that was given between them, so those with the fewest are
+  // joined.
   const auto given_with_next = [&](std::size_t at) {
-    return holes_[at].given + holes_[at + 1].first - holes_[at].last - 1 + holes_[at + 1].given;
+    return holes[at].given + holes[at + 1].first - holes[at].last - 1 + holes[at + 1].given;
   };
   const std::size_t at =
-      std::ranges::min(std::views::iota(std::size_t{0}, holes_.size() - 1), {}, given_with_next);
-  holes_[at] = {holes_[at].first, holes_[at + 1].last, given_with_next(at)};
-  holes_.erase(holes_.begin() + static_cast<std::ptrdiff_t>(at) + 1);
+      std::ranges::min(std::views::iota(std::size_t{0}, holes.size() - 1), {}, given_with_next);
+  holes[at] = {holes[at].first, holes[at + 1].last, given_with_next(at)};
+  holes.erase(holes.begin() + static_cast<std::ptrdiff_t>(at) + 1);
 }
 
 std::uint64_t TapePosition::take_back_after(std::uint64_t number) {
@@ -111,6 +117,8 @@ std::uint64_t TapePosition::take_back_after(std::uint64_t number) {
     number = std::min(number, hole.first - 1);
   }
   place_.number = std::min(place_.number, number);
+  written_holes_.clear();
+  for (const Hole& hole : holes_) add_hole(written_holes_, hole, kMostMarks);
   return before - given();
 }
 

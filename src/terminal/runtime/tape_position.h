@@ -9,8 +9,10 @@ namespace kestrel::runtime {
 /// lineage. Otherwise more parts follow, each after a dash.
 class TapePosition {
  public:
-  /// It has at most so many holes, and so many of the latest openings.
+  /// Its text has at most so many holes, and so many of the latest openings.
   static constexpr std::size_t kMostMarks = 32;
+  /// It remembers so many holes itself, and so is more exact than one that is parsed from its text.
+  static constexpr std::size_t kMostHoles = 4096;
 
   /// Throws InputError.
   static TapePosition parse(std::string_view text);
@@ -41,11 +43,13 @@ class TapePosition {
 
   [[nodiscard]] std::uint64_t given() const;
   [[nodiscard]] bool is_sound() const;
-  void join_two_holes();
+  /// Adds a later hole, and joins two if there are then more than `most`.
+  static void add_hole(std::vector<Hole>& holes, const Hole& added, std::size_t most);
 
   TapeId place_;
   std::vector<TapeId> openings_;
   std::vector<Hole> holes_;
+  std::vector<Hole> written_holes_;  ///< The same, joined for its text.
 };
 
 }  // namespace kestrel::runtime
