@@ -46,6 +46,27 @@ Each terminal read 500 new prices every second for a minute, and 500 whole recor
 
 No terminal gave up a gap or passed its limit, before or after.
 
+## The channel's own order
+
+Real processes then had one read of seven that took 1.7 s. A second recording, in which the publishers fell only 6 s behind, showed why. A channel gave up the other section's reports for its prices
+only if those would have fitted its share twice. That rule suits a lone channel, but a share among several is made to fit them just once. So a channel that was squeezed evicted its prices and kept its reports.
+
+These are the slowest of 40 reads of prices on the second recording, in seconds, for each seed of the loss.
+
+| | Five channels in 6.4 MB | Three in 4.5 MB | Four in 5.5 MB |
+|---|---|---|---|
+| Before the floor | 9.3, 9.3 | 8.8, 9.7 | 15.0, 13.9, 13.3 |
+| The floor alone | 11.2, 0 | Not played | 15.8 |
+| A floor of three quarters | 7.3 | Not played | Not played |
+| The floor, and a channel cuts those reports to a sixth of its share first | 0, 0, 0 | 0, 0 | 12.6, 12.2, 6.7 |
+| **The floor, and it cuts them to the least ring first** | **0, 0, 0** | **0, 0** | **7.1, 6.1, 5.9** |
+
+A channel does so only if its prices take under half of the terminal's cache. The last two columns' five runs gave up six gaps before the floor, and one with the last row.
+In the last column, models, tables and open reads take about half of the cache, so we take its prices to have been over the floor.
+
+On real processes, with seven reads of new prices in each run, 0.7.0 took 4.0 s at the median and 8.0 at worst. The floor alone took 0.04 and 1.7 s, and then 0.06 and 0.29 s.
+Those runs do not compare well: the publishers fell 29, 9 and 6 s behind, and terminals gave up 0, 2 and 1 gaps, which we did not trace. No promise was broken in any.
+
 ## What it costs
 
 The busy channel has less memory, so it keeps fewer reports and has less room to mend pages. One terminal of the six then waited longer for whole records, and one less long.

@@ -5,6 +5,7 @@
 **Cause.** `share_memory` granted all the reports that each channel held before any prices. A busy channel keeps its last 1.5 s of reports, and in a burst those took over a third of the cache.
 
 **Fix.** Keys and prices keep up to half of the room that they share with reports. Reports that do not fit are taken from the channels that have most, and those that have yet to be applied still come first.
+A channel that is squeezed then gives up the other section's reports before its own prices.
 [The entry on the floor](../price-floor.md) has the figures and the cost.
 
-**Test.** `PriceFloor.KeepsTheQuietChannelsPricesThroughABurst`, and three tests of `MemoryShares`.
+**Test.** `PriceFloor.KeepsTheQuietChannelsPricesThroughABurst`, `PriceFloorOfBusyChannel.KeepsItsOwnPricesThroughItsBurst`, and three tests of `MemoryShares`.

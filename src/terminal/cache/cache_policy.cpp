@@ -451,8 +451,12 @@ void CachePolicy::give_up_waiting_holds(Section section) {
 
 void CachePolicy::make_way_for_prices() {
   give_up_holds(kHoldShareOverPrices);
+  // Beside other channels its share was made to hold its prices, so reports are what has outgrown it.
+  const std::size_t prices = disks_.plan(kKeyGroup).bytes + disks_.plan(kFirstGroup).bytes;
+  if (share_ < cache_bytes_ && 2 * prices < cache_bytes_ && prices + kLeastRingBytes < budget_)
+    return shorten(kOtherSection, Keep::kNothing, kLeastRingBytes);
   // The rest costs snapshots and whole records dearly, so it is done only where prices would then fit well.
-  const std::size_t needed = disks_.plan(kKeyGroup).bytes + 2 * disks_.plan(kFirstGroup).bytes;
+  const std::size_t needed = prices + disks_.plan(kFirstGroup).bytes;
   const std::size_t least_other = std::max(share_of(share_, kWindowShare), kLeastRingBytes);
   if (needed + least_other < budget_) shorten(kOtherSection, Keep::kNothing, least_other);
 }
