@@ -47,6 +47,7 @@ Each row is one run of 135 s on one core, with both builds side by side on the s
 | The same, with ten busy loops | 13% | 0.7.0 | 0 of 29 | 7 of 39 |
 | | | Now | 0 of 29 | **26 of 39, 9.1 s, open** |
 
+In all these runs the backlog had 8 MB of its own, but for half of the 36 terminals at 78%, which had 16 MB. The first case and the last two also had the first guess below.
 The recording is too short to show a second turn. Mending the pages that 0.7.0 gave up costs processor time: in the first case a terminal took 4.8 s against 4.4.
 Forced on in eight terminals, skimming by itself took them from about 3.4% of a core to 2.3%.
 
