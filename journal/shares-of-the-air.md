@@ -56,6 +56,9 @@ and we took none of them on the usual link. The waste was on other links and mar
 | Before | `memo-ragged`, the usual link | 57.2 | 58.1 | 10 |
 | Numbers are differences even beside a text that airs whole. | | 55.3 | 55.6 | 10 |
 
+At full size, with 11 reads on two terminals, the median and the worst at 10% loss fell from 55.0 and 55.1 s to 52.9 and 53.1. The gaps rose from 531 to 730.
+In bursts they fell from 62.1 and 62.6 s to 58.9 and 59.6. Prices from power-on took 15.2 to 15.3 s at the median throughout.
+
 **Steady loss is no reason to mend long fades.** One number sized all the protection of whole records. At 10% it gave their reports a window of 13.7 s and a speed of 0.29, which mend a fade of 4 s.
 The pages' sums mend 0.2 s there, and the reports' short sums bear the steady loss by themselves. The window is now that of the usual link, which leaves 3 MB more for pages, and the speed is the usual one after the loss.
 That costs two things. A fade of 1.3 to 4 s on such a link now costs a watch of whole records a turn, unless bursts are declared too. And six terminals opened 260 gaps where they had opened 189, since fewer long sums come with each block.
