@@ -12,3 +12,5 @@ Withdrawing it at once was rejected, since a signer that is a moment ahead succe
 **Left.** A signing from a fast clock that is first sent after its time cannot be told from a right one.
 
 **Tests.** `Offers.RefuseAFastSigningThatTheOperatorHasSinceReplaced` and `test_a_signing_that_was_refused_for_its_time_is_withdrawn_by_its_correction`.
+
+**Several packages.** A model tester found that only the first package of a command was noted, so the other architecture's still replaced its correction. All are noted now, as `test_every_package_of_a_refused_command_is_noted_as_refused` shows.

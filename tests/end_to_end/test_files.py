@@ -121,6 +121,30 @@ def test_a_fast_clock_signs_nothing_that_airs(make_feed, tmp_path):
         assert int(wait_until(lambda: file_at(daemon, file.name))["signed_ns"]) < time.time_ns() + 3600e9
 
 
+def test_every_package_of_a_refused_command_is_noted_as_refused(make_feed, tmp_path):
+    feed, packages = make_feed(), []
+    root, config = feed.folder / "root.key", feed.servers[0].config
+    (tmp_path / "offset").write_text("+1d")
+    fast = *with_wall_clock(tmp_path / "offset"), programs.KESTREL
+    for architecture in ("amd64", "arm64"):
+        (tree := tmp_path / architecture / "DEBIAN").mkdir(parents=True)
+        control = f"Package: kestrel\nVersion: 9.9.9\nArchitecture: {architecture}\n"
+        (tree / "control").write_text(control + "Maintainer: A\nDescription: a\n")
+        (tree.parent / "usr/bin").mkdir(parents=True)
+        (tree.parent / "usr/bin/kestrel").write_text("#!/bin/sh\n")
+        packages.append(tmp_path / f"kestrel_{architecture}.deb")
+        programs.run("dpkg-deb", "--build", tree.parent, packages[-1])
+        programs.run(*fast, "files", "sign", packages[-1], "--root", root, "--release")
+
+    def schema_version():
+        return json.loads(kestrel("schema", "--config", config).stdout)["version"]
+
+    before = schema_version()
+    done = kestrel("files", "send", *packages, "--config", config, check=False)
+    assert done.returncode != 0 and "ahead of the feed's time" in done.stderr
+    assert schema_version() == before + len(packages), "each note is a change of the schema"
+
+
 def test_two_senders_keep_to_one_share_and_reach_a_capped_channel(make_feed, tmp_path):
     feed = make_feed("--channel", "late=K09", "--cap", "late=1000000", rate=4_000_000)
     for name in "ab":

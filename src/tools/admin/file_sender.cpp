@@ -99,6 +99,10 @@ class FileSender {
         spdlog::error("{}: {}", file->source.path().string(), error.what());
         if (file->manifest) carousel_.remove(file->manifest->name);
         file = files_.erase(file);
+      } catch (const InputError&) {
+        // The whole command is refused, so the later files' signings are too.
+        for (++file; file != files_.end(); ++file) note_if_readable(*file, live, now);
+        throw;
       }
     }
     for (const File& file : files_) {
@@ -113,6 +117,20 @@ class FileSender {
     return manifest.release ? files::offering(schema, manifest, now) : schema;
   }
 
+  void note_if_early(const files::Manifest& manifest, FeedTime now) {
+    if (manifest.release && manifest.signed_at > now && !offer_.allows_future)
+      change_schema(config_, [&](const Schema& schema) { return files::noting_refusal(schema, manifest); });
+  }
+
+  void note_if_readable(const File& file, const Schema& live, FeedTime now) try {
+    note_if_early(files::checked_manifest(file.source.read(now, live), {config_.feed, config_.root_key}),
+                  now);
+  } catch (const peers::PeerError&) {
+    throw;
+  } catch (const std::runtime_error& error) {
+    spdlog::error("{}: {}", file.source.path().string(), error.what());
+  }
+
   /// A daemon of 0.7.0 acts on any manifest, so none airs until the feed would offer it. Nor does the feed
   /// offer one until the broadcaster has judged its time.
   void take_up(File& file, const Schema& live, FeedTime now) {
@@ -122,8 +140,7 @@ class FileSender {
     const files::Manifest manifest =
         naming_file(path, [&] { return files::checked_manifest(signing, trust); });
     std::ignore = offering(manifest, live, now);
-    if (manifest.release && manifest.signed_at > now && !offer_.allows_future)
-      change_schema(config_, [&](const Schema& schema) { return files::noting_refusal(schema, manifest); });
+    note_if_early(manifest, now);
     naming_file(path, [&] {
       for (const File& other : files_) {
         if (&other != &file && other.manifest) refuse_together(manifest, *other.manifest);
