@@ -9,3 +9,7 @@
 **Left.** A copy that was made before then still starts. Nothing that it can read has changed: the old servers are stopped, and their bundles replaced. The machine's memory could tell it, but only on the same machine and until a reboot.
 
 **Test.** `test_the_bundles_of_an_abandoned_rebuild_do_not_start`, whose case with a copy is an expected failure.
+
+**What a model tester then found.** A rebuild that was abandoned while it wrote its bundles still ended well, and told the operator to use them. It now looks at the freeze again afterwards, disables them and fails.
+The tester's script showed that with 2 million records, before and after. No test of ours reaches that window.
+The bundles still stay enabled if `--abandon` is given the copy of `root.key` in the new folder, or if a restore came between.

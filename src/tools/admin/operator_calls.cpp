@@ -259,6 +259,8 @@ void change_publishers(const settings::ServerConfig& config,
   wait_for_logins(config);
 }
 
+bool is_feed_frozen(const settings::ServerConfig& config) { return call_broadcaster(config, is_frozen_on); }
+
 bool set_frozen(const settings::ServerConfig& config, bool is_frozen) {
   bool was_frozen = false;
   make_saved_change(config, [&] {

@@ -33,6 +33,7 @@ publishers::PublisherTable live_publishers(const settings::ServerConfig& config)
 void change_publishers(const settings::ServerConfig& config,
                        const std::function<void(publishers::PublisherTable&)>& change);
 
+bool is_feed_frozen(const settings::ServerConfig& config);
 /// Freezes the feed for a rebuild, or thaws it, and says whether it was frozen. Until it is thawed, it
 /// commits no write, and none of the other changes here.
 bool set_frozen(const settings::ServerConfig& config, bool is_frozen);

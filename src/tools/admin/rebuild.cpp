@@ -182,7 +182,12 @@ Rebuilt write_successor(const std::filesystem::path& folder, const settings::Ser
                .memories = {memory},
                .state = sequencer::decode_server_state(next.server_state),
                .own_settings = std::move(own)};
-  return {memory.version, records, create_feed(folder, std::move(feed)).lines};
+  Rebuilt rebuilt{memory.version, records, create_feed(folder, std::move(feed)).lines};
+  if (!is_feed_frozen(config)) {
+    disable_successors(folder, config.feed, 0);
+    throw InputError("the rebuild has been abandoned meanwhile, so delete " + folder.string());
+  }
+  return rebuilt;
 }
 
 }  // namespace
@@ -208,8 +213,7 @@ Schema successor_schema(const Schema& live, std::string_view json, bool has_seat
   if (given.contains(kFingerprint) && given[kFingerprint] != fingerprint_of(live)) {
     throw InputError(
         "the file was printed from another schema of that version, as before a restore, so it could take "
-        "back "
-        "later changes. Edit what `kestrel schema` prints now");
+        "back later changes. Edit what `kestrel schema` prints now");
   }
   if (!given.contains("valuation")) schema.valuation = live.valuation;
   if (!given.contains("import")) schema.import = live.import;
