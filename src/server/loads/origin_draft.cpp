@@ -82,10 +82,11 @@ void OriginDraft::note_write(const CommandView& command, PublisherId writer) {
 
 void OriginDraft::note_correction(const CommandView& command) {
   if (!has_room(command.key, true)) return;
+  const bool notes_unvalued = has_room(command.key, size() < kMostForUnvalued);
   KeyOrigins origins = of(command.key);
   std::optional<Row> before;
   command.for_each_field([&](FieldIndex field, ValueView value) {
-    if (origins.of(field).kind != Origin::Kind::kFile) return;
+    if (origins.of(field).kind != Origin::Kind::kFile || !(notes_unvalued || is_printed(field))) return;
     if (!before) before = row_of_(command.key);
     const std::uint32_t filed = print_in(schema_, *before, field);
     if (filed != 0 && filed != print_of_view(schema_.fields[field], value))

@@ -28,6 +28,8 @@ class OriginDraft {
  private:
   /// Loads leave room for the keys of streams.
   static constexpr std::size_t kMostForLoads = WrittenKeys::kMost / 2;
+  /// Values that no valuation reads leave room for corrections of those that one does.
+  static constexpr std::size_t kMostForUnvalued = kMostForLoads / 8;
 
   [[nodiscard]] std::span<const std::uint64_t> words_of(std::uint64_t hash) const;
   [[nodiscard]] std::size_t size() const { return streams_.keys.size() + new_keys_; }

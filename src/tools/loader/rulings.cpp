@@ -111,7 +111,12 @@ void Rulings::leave_live_values(Case& it, bool joins) {
     const FieldIndex field = fields_[at];
     if (joins && !has_value(it.live[at])) continue;
     const Hold hold = hold_on(it, field);
+    // Unless the feed hears of that, a later return to the old value would pass for a repeat.
+    const loads::Origin origin = it.origins.of(field);
+    const bool has_caught_up = !it.differing[field] && origin.filed != 0 &&
+                               !origin.follows(file_.schema.fields[field], it.row[field]);
     if (hold.kind == Hold::Kind::kNone) {
+      it.ruling.settles = it.ruling.settles || has_caught_up;
       // The servers would keep a time that a stream has written.
       it.overrides = it.overrides || (it.differing[field] && !live_fields_.dated_by(field).empty() &&
                                       live_fields_.may_be_streamed(it.key, it.origins, field));
@@ -122,7 +127,8 @@ void Rulings::leave_live_values(Case& it, bool joins) {
                                                 live_fields_.may_be_streamed(it.key, it.origins, field));
     } else {
       it.ruling.left.set(field);
-      it.ruling.shown[field] = hold.may_lapse && it.differing[field];
+      it.ruling.shown[field] =
+          (hold.may_lapse && it.differing[field]) || (has_caught_up && hold.kind == Hold::Kind::kDoubt);
       why_[at] = hold.why;
       if (hold.kind != Hold::Kind::kDoubt || !it.differing[field]) continue;
       is_doubted = true;
@@ -228,13 +234,15 @@ bool Rulings::repeats_itself(const Case& it, FieldIndex field) const {
 }
 
 /// Its date may have come in an earlier file than its prices. A bare day lasts, in some zone, into the next.
-FieldSet Rulings::pending_split(const Case& it) const {
+FieldSet Rulings::pending_split(const Case& it, bool by_tomorrow) const {
   const Duration earliest = (feed_.state.today - std::chrono::days(1)).time_since_epoch();
+  const Duration end =
+      by_tomorrow ? Duration((feed_.state.today + std::chrono::days(2)).time_since_epoch()) : Duration::max();
   FieldSet pending;
   for (std::size_t at = 0; at < fields_.size(); ++at) {
     const auto* time = split_[fields_[at]] ? std::get_if<std::int64_t>(&it.live[at]) : nullptr;
-    pending[fields_[at]] =
-        time != nullptr && Duration(*time) >= earliest && !it.origins.of(fields_[at]).may_be_written();
+    pending[fields_[at]] = time != nullptr && Duration(*time) >= earliest && Duration(*time) < end &&
+                           !it.origins.of(fields_[at]).may_be_written();
   }
   return pending;
 }
@@ -260,7 +268,7 @@ void Rulings::keep_whole(Case& it, Standing standing) {
   const FieldSet other = other_terms(
       it, standing >= Standing::kMarked || passes_over_news ? terms_ | (name_ & ~it.ruling.left) : terms_);
   const FieldSet pending =
-      passes_over_news || (it.changing() & prices_).any() ? pending_split(it) : FieldSet();
+      passes_over_news || (it.changing() & prices_).any() ? pending_split(it, !passes_over_news) : FieldSet();
   const FieldSet new_terms =
       (other & ~it.ruling.left) |
       (passes_over_news || (pending.any() && kept_quotes(it).any()) ? pending : FieldSet());

@@ -66,7 +66,7 @@ class Rulings {
   [[nodiscard]] loads::FieldSet taken_by(const Case& it) const;
   /// Whether the row has what the files last said of a value that has been set otherwise since.
   [[nodiscard]] bool repeats_itself(const Case& it, FieldIndex field) const;
-  [[nodiscard]] loads::FieldSet pending_split(const Case& it) const;
+  [[nodiscard]] loads::FieldSet pending_split(const Case& it, bool by_tomorrow) const;
   [[nodiscard]] loads::FieldSet contradicted(const Case& it, loads::FieldSet kept_terms) const;
   void keep_whole(Case& it, Standing standing);
   [[nodiscard]] std::string first_of(const loads::FieldSet& fields) const;

@@ -262,6 +262,13 @@ TEST_F(OneFact, ACorrectionOutlastsTheFileThatItCorrected) {
   EXPECT_EQ(prices(), "102 98");
 }
 
+TEST_F(OneFact, ASplitThatIsWeeksAwayLetsNewPricesInBesideAStreamedQuote) {
+  load("100,98,2025-03-27,GBX,,GB01,Acme");
+  write("bid", "101.5");
+  load("102,100,2025-03-27,GBX,,GB01,Acme");
+  EXPECT_EQ(prices() + " " + feed.get("A", "bid"), "102 100 101.5");
+}
+
 TEST_F(OneFact, SoDoesOneOfAFieldOutsideTheRules) {
   declare("master", "last bid ask");
   load("100,99.5,");
@@ -286,6 +293,45 @@ TEST_F(OneFact, ACorrectionOutlastsTheFileThoughTheFeedRemembersManyKeys) {
   load(morning);
   ASSERT_THAT(prices(), testing::AnyOf("100 98", "101 98"));
   expect_failure("is undone", [&] { EXPECT_EQ(prices(), "101 98") << "it is undone"; });
+}
+
+TEST_F(OneFact, AFileThatAgreesWithACorrectionEndsIt) {
+  declare("master", "last bid");
+  load("100,99.5");
+  feed.load("symbol,last,bid\nA,101,98.5\n");
+  load("101,98.5");
+  load("100,99.5");
+  EXPECT_EQ(feed.get("A", "last") + " " + feed.get("A", "bid"), "100 99.5");
+}
+
+TEST_F(OneFact, AFileThatHasAgreedWithAWriteByHandIsNoRepeatWhenItGoesBack) {
+  declare("master", "last bid");
+  load("100,99.5");
+  const auto written = loads::FieldSet().set(schema().find("bid").value()).set(schema().find("last").value());
+  feed.streams = {{{.name = "desk", .is_occasional = true}, written}};
+  const PublisherId loader = std::exchange(feed.account.id, TestFeed::kFirstStream);
+  write("last", "101");
+  write("bid", "98.5");
+  feed.account.id = loader;
+  load("101,98.5");
+  load("101,99.5");
+  EXPECT_EQ(feed.get("A", "bid"), "99.5");
+  EXPECT_THAT(refusal_of("100,99.5"), HasSubstr("is occasional"));
+}
+
+TEST_F(OneFact, ALargeUpdateOutsideTheRulesLeavesRoomForTheCorrectionOfAPrice) {
+  declare("master", "last bid");
+  std::string listing = file("100,99.5");
+  std::string bids = "symbol,bid\n";
+  for (std::size_t key = 0; key < loads::WrittenKeys::kMost / 2; ++key) {
+    listing += fmt::format("K{},100,99.5\n", key);
+    bids += fmt::format("K{},98.5\n", key);
+  }
+  feed.load(listing);
+  feed.load(bids);
+  feed.load("symbol,last\nA,101\n");
+  load("100,99.5");
+  EXPECT_EQ(feed.get("A", "last"), "101");
 }
 
 TEST_F(OneFact, AWriteByHandOutsideTheRulesOutlastsTheFileThatItMended) {
