@@ -19,6 +19,12 @@ Start with [the job and the baseline](job-and-baseline.md), then [the flat disks
 | [dates-of-holdings](dates-of-holdings.md), [known-costs](known-costs.md) | Say which side of a split the holdings are on, and show a gain only when its cost is known. |
 | [offered-releases](offered-releases.md) | Let the feed's log say which release sites may install. |
 | [quicker-failures](quicker-failures.md), [changed-tests-0.8.0](changed-tests-0.8.0.md) | Show a failed test early, and account for each test that changed. |
+| [shedding](shedding.md) | Shed work only while a backlog of pages grows, and skim before dropping. |
+| [intake-time](intake-time.md) | A terminal's profile is flat and waits for memory. Two changes saved 3%, and five others failed. |
+| [shared-holes](shared-holes.md) | Have the monitors name the rows that they all lack, and send just those again. |
+| [stalled-servers](stalled-servers.md) | Knock at a silent broadcaster, and bear the stalls that its successors have too. |
+| [shares-of-the-air](shares-of-the-air.md), [every-megabyte](every-megabyte.md) | Work out the least that each share of the air and of the cache needs. Size the repair of fades by bursts alone. |
+| [price-floor](price-floor.md) | Keep a floor of the cache for every channel's prices. |
 
 ## Format 4, channels and seats
 
@@ -233,6 +239,14 @@ A file stays under the first heading if it left anything open, though later work
 
 ### Open, wholly or in part
 
+- [The bundles of an abandoned rebuild took the feed over](bugs/abandoned-rebuild-took-the-feed-over.md)
+- [A burst in one channel evicted the others' prices](bugs/burst-evicts-other-channels-prices.md)
+- [The defence of corrections filled the record, and froze values](bugs/defence-of-corrections-overreached.md)
+- [A file undid a correction of a field outside the valuation rules](bugs/file-undid-a-correction-outside-the-rules.md)
+- [A follower that had lost entries over 32 times withdrew too much](bugs/follower-withdraws-too-much.md)
+- [A hole on the uplink cost every open read a turn](bugs/hole-that-every-terminal-shares.md)
+- [A lone server went on from a disk that it knew to be old](bugs/lone-server-went-on-from-an-old-copy.md)
+- [A split kept a streamed bid from before it](bugs/split-kept-a-streamed-bid.md)
 - [An archive was sent the seats' master, and showed it to every local user](bugs/archive-got-the-seats-master.md)
 - [A broken release destroyed saved portfolios](bugs/broken-release-loses-portfolios.md)
 - [Two servers went on with a history that a restore had discarded](bugs/discarded-history-goes-on.md)
@@ -412,6 +426,13 @@ A file stays under the first heading if it left anything open, though later work
 
 ### Mended
 
+- [A broadcaster handed over to a server that was just as slow](bugs/handover-on-an-old-commit-time.md)
+- [A link that stalled for every server moved the air](bugs/handover-on-an-old-probe.md)
+- [A terminal that was woken late lost whole turns](bugs/late-terminal-sheds-pages.md)
+- [A rebuild took a schema that a restore had discarded](bugs/rebuild-took-a-discarded-schema.md)
+- [A release that was refused for its time replaced its correction](bugs/refused-release-replaced-its-correction.md)
+- [Servers that all stalled handed the air round](bugs/stalled-servers-handed-the-air-round.md)
+- [Two prefixes that were paged through by turns took many turns of the air](bugs/two-prefixes-take-many-turns.md)
 - [A search with `also` did not name the silent publisher of its field](bugs/also-hides-a-silent-publisher.md)
 - [XADD listed and deleted past a publisher's rights](bugs/append-passes-rights.md)
 - [A batch's reads did not see its earlier XADD](bugs/batch-misses-its-own-append.md)

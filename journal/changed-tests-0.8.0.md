@@ -81,3 +81,12 @@ One was looser: `test_a_version_that_has_aired_outlasts_a_copy_from_just_before_
 - `--clear-air` was added to restores in test_restores.py (the fixture), test_forgetful_restores.py, test_new_histories.py, test_open_operator_faults.py and test_upkeep_faults.py. No assertion changed.
 - test_listed_words.py: the first test's set-up moved into a helper, and it looks for the words after the restore and not only before.
 - test_importing.py and test_packages.py: feeds of real files of options give `--overrule multiplier`, as does the bench. No assertion changed.
+
+## The work on speed
+
+- `BufferedAir.ALateTerminalDropsPagesAndKeepsEveryReport` asserted the bug: that one stall of 150 ms drops the backlog on a line with one port. It is now `ATerminalThatCannotKeepUpDropsPagesAndKeepsEveryReport`, with the same assertions after a drain that crawls for 3.2 s.
+- `ALateTerminalKeepsItsPagesIfTheReportsComeApart` is now `LateTerminal.KeepsItsPages`, with a longer stall and both kinds of line.
+- `EditForms.TextsThatRepeatStayWholeAndSoDoTheNumbersBesideThem` pinned a form that was changed on purpose. Its heir pins the new form on the same input.
+- `NoisyMarket.TwoPrefixesThatArePagedThroughTogetherWaitOnlyOnce` was an expected failure, and is now plain, with the same bound.
+- The bench's tap joins rows that come late, and counts a repeated manifest as a copy.
+- [Some end-to-end tests lost their races](bugs/tests-that-met-a-handover.md).
