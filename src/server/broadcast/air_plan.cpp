@@ -207,8 +207,8 @@ AirPlan plan_air(const AirSettings& settings, const AirLoad& load) {
     sharing.turn(quick_period, plan);
     plan.outlook = outlook_for(settings, load, plan);
   };
-  const double needed =
-      load.links_come_first ? sharing.weighted(kWeightOfKeysAlone) : sharing.declared(settings.price_period);
+  const double needed = load.links_come_first ? sharing.weighted(kWeightOfKeysAlone)
+                                              : sharing.declared(load.slowed(settings.price_period));
   turn(needed);
   const double spare =
       plan.outlook.headroom / (kAmpleHeadroom * static_cast<double>(settings.terminal_cache_bytes));

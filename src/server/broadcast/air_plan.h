@@ -42,6 +42,10 @@ struct AirLoad {
   GroupSet history_groups = 0;    ///< Those whose old values have been airing, and have not been given up.
   double models_scale = 1;        ///< As in LinkShare.
   double history_scale = 1;
+  /// `free` as a share of what a sender with time to spare would have. Every disk is slower by that much.
+  double pace = 1;
+
+  [[nodiscard]] Duration slowed(Duration period) const { return from_seconds(seconds(period) / pace); }
 };
 
 /// Which old values air, and how fast.

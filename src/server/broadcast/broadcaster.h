@@ -140,6 +140,8 @@ class Broadcaster {
   [[nodiscard]] Instant lease_end() const;
   /// Says when the last poll's datagrams had left, so that a sender which was held up does not then burst.
   void left_at(Instant time);
+  /// Other packets have taken this much of the link, which is no sign that the sender is short of time.
+  void lend_air(std::size_t bytes);
 
   /// Picks as many pages as it may, for when the store is seldom free. Call it where a poll could have that.
   void stock_up(Instant now);

@@ -20,7 +20,8 @@ constexpr double kMostWholePeriods = 3.7;
 }  // namespace
 
 void HotDisk::replan(Instant now, const AirSettings& settings, double air, double market_bytes,
-                     double price_bytes, Duration cycle) {
+                     double price_bytes, Duration cycle, double pace) {
+  cycle = from_seconds(seconds(cycle) * pace);
   // Scattered records code less tightly than a page of neighbours.
   for (const auto& [round, bytes] : {std::pair(&whole_, market_bytes), std::pair(&prices_, price_bytes)}) {
     if (round->measured == 0)
@@ -58,6 +59,9 @@ void HotDisk::replan(Instant now, const AirSettings& settings, double air, doubl
   whole_.period = airs ? std::optional(period) : std::nullopt;
   prices_.period =
       airs && airs_prices && price_period * 3 / 2 < period ? std::optional(price_period) : std::nullopt;
+  for (Round* round : {&whole_, &prices_}) {
+    if (round->period) round->period = from_seconds(seconds(*round->period) / pace);
+  }
 }
 
 double HotDisk::rate() const {

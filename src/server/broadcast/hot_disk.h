@@ -18,9 +18,10 @@ class HotDisk {
 
   void committed(const FlatChanges& changes) { hot_.count_changes(changes); }
   /// `air` is the most that it may take, `market_bytes` what all the pages take, and `price_bytes` what those
-  /// of the keys and the first group do.
+  /// of the keys and the first group do. It plans as for a sender with time to spare, and then turns at
+  /// `pace`.
   void replan(Instant now, const AirSettings& settings, double air, double market_bytes, double price_bytes,
-              Duration cycle);
+              Duration cycle, double pace);
 
   /// Nothing while the disk would be little quicker than the pages themselves.
   [[nodiscard]] std::optional<Duration> period() const { return whole_.period; }

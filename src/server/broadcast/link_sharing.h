@@ -24,6 +24,7 @@ struct LinkShare {
   double models_scale = 1;
   double history_scale = 1;
   double page_rate = 0;  ///< What it gets for all but reports and repair.
+  double pace = 1;       ///< That as a share of what a sender with time to spare would give it.
   double turn_bytes =
       0;  ///< The market that would turn as the feed's does, on the link that sizes its repair.
   std::size_t cache_bytes = 0;  ///< Its part of the cache, in the kind of terminal that has least for it.

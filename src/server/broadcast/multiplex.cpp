@@ -150,13 +150,18 @@ void Multiplex::forget_old_reports(Instant now) {
 void Multiplex::replan(Instant now) {
   forget_old_reports(now);
   note_finished_splits();
-  unused_air_.settle(now - std::exchange(planned_, now).value_or(now));
+  const Duration elapsed = now - std::exchange(planned_, now).value_or(now);
+  for (Meter* meter : {&unused_air_, &files_air_}) meter->settle(elapsed);
   std::vector<AirNeed> needs;
   needs.reserve(members_.size());
   for (const Member& member : members_) needs.push_back(member.broadcaster->need());
-  const double reached = pacer_.rate() - std::min(unused_air_.per_second(), pacer_.rate() / 2);
-  std::vector<LinkShare> shares = share_link(settings_, table(), reached, needs);
+  const auto shares_without = [&](double lost) {
+    return share_link(settings_, table(), pacer_.rate() - std::min(lost, pacer_.rate() / 2), needs);
+  };
+  std::vector<LinkShare> shares = shares_without(lost_air());
+  const std::vector<LinkShare> unhurried = shares_without(files_air_.per_second());
   for (const ChannelIndex channel : channels()) {
+    shares[channel].pace = std::min(shares[channel].page_rate / unhurried[channel].page_rate, 1.0);
     // Models and repair windows are sized for the cache, and should not follow every ripple.
     const std::size_t cache = members_[channel].share.cache_bytes;
     if (shares[channel].cache_bytes > cache - cache / 8 && shares[channel].cache_bytes < cache + cache / 8)
@@ -276,7 +281,7 @@ LinkRoom Multiplex::free_room() const {
   if (lone()) return {{(*this)[kRestChannel].report_room(), (*this)[kRestChannel].largest_report()}};
   // A sender that is short of processor time takes longer over what it has queued.
   const double slowness =
-      pacer_.rate() / std::max(pacer_.rate() - unused_air_.per_second(), pacer_.rate() / kMostLinkSlowness);
+      pacer_.rate() / std::max(pacer_.rate() - lost_air(), pacer_.rate() / kMostLinkSlowness);
   const auto bytes = [](double amount) { return static_cast<std::size_t>(std::max(amount, 0.0)); };
   const double most = pacer_.rate() * seconds(kLongestLinkQueue) * kReportsPartOfFullLink;
   const double reserve = most * kReservedPartOfQueue;

@@ -111,6 +111,8 @@ class Multiplex {
   void note_finished_splits();
   void add_files(Instant now, std::vector<Bytes>& datagrams);
   void poll_channels(Instant now, std::vector<Bytes>& datagrams, Duration lead);
+  /// The bytes a second that the channels do not get.
+  [[nodiscard]] double lost_air() const { return unused_air_.per_second() + files_air_.per_second(); }
   void replan(Instant now);
   /// The channels have one limit on what may be replayed, since a report is given up by the bytes of them
   /// all.
@@ -143,6 +145,7 @@ class Multiplex {
   bool favours_overdue_ = false;  ///< It does so for every second packet.
   bool stopped_by_rate_ = false;
   Meter unused_air_{std::chrono::seconds(10)};
+  Meter files_air_{std::chrono::seconds(10)};
   std::optional<Instant> planned_;
 };
 

@@ -23,9 +23,12 @@ void Multiplex::note_finished_splits() {
 }
 
 void Multiplex::poll(Instant now, std::vector<Bytes>& datagrams, Duration lead) {
+  const std::size_t given = datagrams.size();
   add_keys(now, datagrams);
   add_files(now, datagrams);
   const std::size_t first = datagrams.size();
+  for (std::size_t at = given; lone() && at < first; ++at)
+    (*this)[kRestChannel].lend_air(wire::air_bytes(datagrams[at]));
   poll_channels(now, datagrams, lead);
   if (cipher_) cipher_->encipher(std::span(datagrams).subspan(first));
 }

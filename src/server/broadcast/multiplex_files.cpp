@@ -42,7 +42,7 @@ void Multiplex::add_files(Instant now, std::vector<Bytes>& datagrams) {
       cap->spend(bytes);
     }
     pacer_.spend(bytes);
-    unused_air_.add(bytes);  // The disks must plan without it.
+    files_air_.add(bytes);  // The disks must plan without it.
     return true;
   };
   files_->take(now, wire::BlockLabel{.epoch = *epoch_, .name = descent_.name}.sender(), admit, datagrams);

@@ -136,7 +136,7 @@ void Schedule::replan(Instant now, const AirSettings& settings, AirLoad load, bo
   // The measured cycle is still short in a new feed's first turn.
   const Duration expected = announced_cycle(std::ranges::max(plan_.periods));
   model_period_ = std::min(settings.hot_period, expected / 5);
-  hot_.replan(now, settings, plan_.hot, market_bytes(), load.disk_bytes[kQuickDisk], expected);
+  hot_.replan(now, settings, plan_.hot, market_bytes(), load.disk_bytes[kQuickDisk], expected, load.pace);
 }
 
 void Schedule::ready(Use use, Bytes frame) {

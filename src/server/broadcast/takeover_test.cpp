@@ -115,6 +115,17 @@ class Takeovers : public testing::Test {
     sender_->broadcaster.change_settings(
         {.rate_bits_per_second = bits_per_second, .terminal_cache_bytes = 8'000'000});
   }
+  /// The market is far beyond the cache and takes long to turn, so prices have their declared period.
+  void slow_down() {
+    sender_->broadcaster.change_settings(
+        {.rate_bits_per_second = 800'000, .terminal_cache_bytes = 1'000'000});
+  }
+  /// So much of the link goes to other packets.
+  void lend(Duration span) {
+    sender_->broadcaster.lend_air(static_cast<std::size_t>(seconds(span) * 800'000 / 8));
+    stall(span);
+  }
+  [[nodiscard]] std::vector<wire::DiskPlan> disks() const { return sender_->broadcaster.status().disks; }
   void forget_waits() {
     longest_wait = longest_announced = {};
     announcements_.clear();
@@ -248,6 +259,28 @@ TEST_F(Takeovers, PagesThatNobodyHeardAreSentAgainFirst) {
   replace_sender(0s);
   run(3 * quiet_cycle);
   EXPECT_LT(seconds(longest_wait - kUnheard), 1.25 * seconds(quiet_cycle));
+}
+
+TEST_F(Takeovers, ASenderThatStallsSlowsEveryDiskAlikeThoughFilesSlowNoPrices) {
+  slow_down();
+  const auto disks_with = [&](const std::function<void()>& interruption) {
+    for (int round = 0; round < 60; ++round) {
+      run(600ms);
+      interruption();
+    }
+    return disks();
+  };
+  const std::vector<wire::DiskPlan> calm = disks_with([] {});
+  const std::vector<wire::DiskPlan> stalled = disks_with([&] { stall(200ms); });
+  const auto slowness = [&](const std::vector<wire::DiskPlan>& now, std::size_t disk) {
+    return seconds(now.at(disk).period) / seconds(calm.at(disk).period);
+  };
+  ASSERT_GE(calm.size(), 3);
+  ASSERT_GT(calm[2].period, 3 * calm[0].period);
+  EXPECT_GT(slowness(stalled, 2), 1.2);
+  for (std::size_t disk = 0; disk < calm.size(); ++disk)
+    EXPECT_NEAR(slowness(stalled, disk), slowness(stalled, 2), 0.05) << disk;
+  EXPECT_NEAR(slowness(disks_with([&] { lend(200ms); }), 0), 1, 0.05);
 }
 
 class AnnouncedCycle : public Takeovers {

@@ -199,6 +199,24 @@ TEST_F(SharedLink, AStarvedSenderAdmitsNoMoreThanItCanAir) {
   EXPECT_LT(std::max(tallies[kShares].longest_queue, tallies[kOptions].longest_queue), 2s);
 }
 
+TEST_F(SharedLink, ASenderThatIsShortOfTimeSlowsEveryDiskOfAChannelAlike) {
+  settings = {.rate_bits_per_second = kRate / 8, .terminal_cache_bytes = 2'000'000, .price_period = 2s};
+  start();
+  run(20s);
+  const std::vector<wire::DiskPlan> calm = (*multiplex)[kShares].status().disks;
+  polls_for_each_made = 8;
+  run(30s);
+  const std::vector<wire::DiskPlan> slowed = (*multiplex)[kShares].status().disks;
+  ASSERT_EQ(slowed.size(), calm.size());
+  const auto slowness = [&](std::size_t disk) {
+    return seconds(slowed.at(disk).period) / seconds(calm.at(disk).period);
+  };
+  EXPECT_GT(slowness(2), 1.2);
+  for (std::size_t disk = 0; disk < calm.size(); ++disk) {
+    EXPECT_NEAR(slowness(disk) / slowness(2), 1, 0.1) << disk;
+  }
+}
+
 TEST_F(SharedLink, NoChannelSeemsSilentOnASlowLinkThatIsFull) {
   settings.rate_bits_per_second = kRate / 12;
   start();
