@@ -66,11 +66,13 @@ On real processes, with `memo` at a quarter of its size, 16 terminals and eleven
 |---|---|---|---|
 | Before | 60.7 | 110 | 4 |
 | Rows sent again, to terminals of 0.7.0 | 51.2 | 103 | 0 |
+| With the terminal's wait as first built, on an encrypted feed and with every core busy | 54.9 | 58.0 | 0 |
 
 ## The terminal's own bursts
 
-Three of those reads still lost a turn. A terminal gave up on every earlier row as soon as more were missing than its sums could mend, which a hole of 0.7 s is.
+Three reads of the second run still lost a turn. A terminal gave up on every earlier row as soon as more were missing than its sums could mend, which a hole of 0.7 s is.
 The hole's rows still came, but a burst of its own that it had been mending was lost. It now leaves the long sums aside for a quarter of a window, which costs no work, and gives up only if the rows have not come by then.
+At first it waited in lasting loss too, where nothing is sent again. That spoilt the forecast of a read's wait at 25% loss, so it now waits only after a fade in weather that its sums can bear.
 
 This was measured on the flat stream alone, at a quarter of the size, with the shipped sender and 60 shipped receivers. Each lost 0.4% and a burst of 30 ms every 5 s, for 100 s with about eight holes.
 The figures are the receivers that lost any page for good, and the frames that each lost on average.

@@ -49,6 +49,8 @@ void BulkDecoder::count_losses(const wire::BulkWindow& window, std::uint64_t end
       std::min(window.reach, std::max(window.rows / 6, kRowsForRepair * window.classes()));
   if (!is_first) rows_.count_to(skipped > 0 ? end : before(window.next_row, mending));
   if (is_first || skipped * 2 > std::size_t{window.sums} * window.classes()) rows_.count_from(end + mending);
+  // A fade may be the uplink's, and be sent again. Lasting loss is not.
+  if (skipped > 0 && !is_overwhelmed()) patient_until_ = window.next_row + window.reach / kDoubtDivisor;
   // A fade that is past mending says nothing of the weather after it.
   if (skipped > std::size_t{window.sums} * window.classes()) passed_ += skipped;
 }
@@ -122,7 +124,7 @@ void BulkDecoder::judge_losses(std::uint64_t passed) {
   };
   // The rows may yet be sent again, and what it was solving for before them must not be lost meanwhile.
   if (!is_past_mending(doubted_)) doubted_ = is_past_mending(passed) ? passed : 0;
-  if (doubted_ > 0 && passed >= doubted_ + window_.reach / kDoubtDivisor) give_up_before(doubted_);
+  if (doubted_ > 0 && passed >= patient_until_) give_up_before(doubted_);
   const auto aired = static_cast<double>(before(passed, std::exchange(passed_, std::max(passed_, passed))));
   const double kept = std::exp(-aired / (window_.reach * 1.5 + kLeastGraceRows));
   lately_aired_ = (lately_aired_ + aired) * kept;

@@ -115,6 +115,7 @@ class BulkDecoder {
   std::uint64_t arrived_ = 0;  ///< The highest row that has come.
   std::uint64_t given_up_;     ///< No earlier row is solved for.
   std::uint64_t doubted_ = 0;  ///< Too many earlier rows are missing for long sums to be worth their work.
+  std::uint64_t patient_until_ = 0;  ///< It gives those up only once this row has passed.
   std::uint64_t first_missing_ = 0;  ///< No earlier row is, from that one on and within the window.
   double lately_aired_ = 0;          ///< Rows, fading with each one that airs.
   double lately_came_ = 0;
