@@ -34,7 +34,13 @@ These are takeovers in 110 s of the simulation, in six runs with three servers a
 | 20 to 300 ms, for a quarter | 0 to 9 | 0 or 1 |
 | 0.1 to 0.5 s, for a quarter | 27 to 43 | 0 or 1 |
 
-On real processes, `memo` at a quarter of the size had no takeover in either of two runs with each server stalled for a quarter of the time.
+These are single runs of `memo` at a quarter of the size on real processes, two at a time on three cores. None broke a promise.
+
+| Each server's stalls | Takeovers with no fault | Whole records: median, slowest |
+|---|---|---|
+| 0.2 to 0.7 s, for 2.9% of the time | 0 | 51.8, 52.5 s |
+| The same for 2.7%, and the broadcaster killed among them | 0, and terminals had new versions 0.62 to 0.67 s after the kill | 54.9, 56.9 s |
+| 20 to 300 ms, for a quarter, in two runs | 0 and 0 | [Below](#the-air-that-a-stall-loses) |
 
 Two handovers were of the same kind, since each trusted a figure from before the trouble: [one for slow commits](bugs/handover-on-an-old-commit-time.md), and [one for going unheard](bugs/handover-on-an-old-probe.md).
 The guess that a stalled link alone moves the air was wrong. In the simulation, 80 stalls of the link and 80 fades moved nothing until a monitor stalled too.
