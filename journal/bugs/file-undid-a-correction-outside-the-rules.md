@@ -4,8 +4,8 @@
 
 **Cause.** To save memory, the feed noted what the files last said only for the fields of the rules. That limit is for streams, which write every key.
 
-**Fix.** A correction notes it for any field. So does an occasional publisher's write, which had the same fault. That publisher's own files still replace it.
+**Fix.** A correction notes it for any field. An occasional publisher's write has the same fault. The same cure for it [was taken back](defence-of-corrections-overreached.md).
 
-**Cost.** Eight bytes for each corrected value, of at most 65,536 keys, or 131,072 for writes. A file that is to reset a value which a source of updates has changed, always to the same one, now needs `only_when_listing = false` in that column.
+**Cost.** Eight bytes for each corrected value, of at most 65,536 keys. A file that is to reset a value which a source of updates has changed, always to the same one, now needs `only_when_listing = false` in that column.
 
-**Tests.** `OneFact.SoDoesOneOfAFieldOutsideTheRules` and `OneFact.AWriteByHandOutsideTheRulesOutlastsTheFileThatItMended`.
+**Tests.** `OneFact.SoDoesOneOfAFieldOutsideTheRules`. `OneFact.AWriteByHandOutsideTheRulesOutlastsTheFileThatItMended` is an expected failure.

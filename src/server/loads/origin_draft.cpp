@@ -57,21 +57,18 @@ void OriginDraft::store(std::string_view key, const KeyOrigins& origins) {
   changes_[hash] = std::move(words);
 }
 
-void OriginDraft::note_write(const CommandView& command, PublisherId writer) {
+void OriginDraft::note_write(const CommandView& command) {
   if (streams_.keys.is_full()) return;
   const std::span<const std::uint64_t> words = words_of(key_hash(command.key));
   const bool has_exact_bits = schema_.fields.size() <= KeyOrigins::kBits;
   if (has_exact_bits && (bits_of(command) & ~(words.empty() ? 0 : words.front())) == 0) return;
   KeyOrigins origins(words, schema_.fields.size());
-  const auto terms = streams_.terms.find(writer);
-  const bool is_by_hand = terms != streams_.terms.end() && terms->second.is_occasional;
   std::optional<Row> before;
   command.for_each_field([&](FieldIndex field, ValueView /*value*/) {
     Origin origin = origins.of(field);
     if (origin.kind == Origin::Kind::kWritten) return;
     // A record that this version fills is forgotten, so the prints would be lost work.
-    if (origin.kind == Origin::Kind::kFile && size() <= WrittenKeys::kMost &&
-        (is_by_hand || is_printed(field))) {
+    if (origin.kind == Origin::Kind::kFile && size() <= WrittenKeys::kMost && is_printed(field)) {
       if (!before) before = row_of_(command.key);
       origin.filed = print_in(schema_, *before, field);
     }

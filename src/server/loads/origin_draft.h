@@ -19,7 +19,7 @@ class OriginDraft {
   [[nodiscard]] const OriginChanges& changes() const { return changes_; }
 
   /// For a command outside loads.
-  void note_write(const CommandView& command, PublisherId writer);
+  void note_write(const CommandView& command);
   /// For one of a file that only changes values.
   void note_correction(const CommandView& command);
   /// For one of a file that lists keys: as it was sent, and without the values that the feed has kept.

@@ -175,7 +175,7 @@ void LedgerDraft::note_stream(const Batch& batch, std::span<const CommandResult>
   for (std::size_t at = 0; at < results.size(); ++at) {
     const CommandView command = batch.commands[at];
     if (command.kind == Command::Kind::kRead || command.kind == Command::Kind::kAppend) continue;
-    origins_.note_write(command, batch.publisher_id);
+    origins_.note_write(command);
     // A program that lists a key gives it every field, and need not go on to stream any.
     if ((command.written & unknown) == 0 || (results[at].listed && !store_.has(command.key))) continue;
     command.for_each_field([&](FieldIndex field, ValueView /*value*/) {

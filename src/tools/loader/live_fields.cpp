@@ -165,9 +165,7 @@ Hold LiveFields::hold_on(std::string_view key, const loads::KeyOrigins& origins,
   const loads::Origin origin = origins.of(field);
   const bool is_old = in_file != nullptr && origin.kind != OriginKind::kFile &&
                       origin.follows(schema_.fields[field], *in_file);
-  const bool is_mended =
-      origin.kind == OriginKind::kCorrected || (!valued_[field] && !feed_.other_writers.own[field]);
-  if (is_old && (is_held || is_mended))
+  if (is_old && (is_held || origin.kind == OriginKind::kCorrected))
     return {Hold::Kind::kLive, is_held && holder->is_sure ? &holder->why : &kMovedOn};
   if (!is_held) return {};
   if (!holder->is_sure) return {Hold::Kind::kDoubt, &holder->why};

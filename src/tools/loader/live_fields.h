@@ -28,6 +28,8 @@ class LiveFields {
   /// `in_file` is null if the file has no column for the field.
   [[nodiscard]] Hold hold_on(std::string_view key, const loads::KeyOrigins& origins, FieldIndex field,
                              const Value* in_file) const;
+  /// Whether its column says which values are live, so that their origins do not count.
+  [[nodiscard]] bool is_declared(FieldIndex field) const { return declared_[field]; }
   /// The fields of which this one is the time. It stays whenever one of them does.
   [[nodiscard]] const std::vector<FieldIndex>& dated_by(FieldIndex time) const { return dated_[time]; }
   /// Whether a publisher may have written this value outside loads, and somebody's claim to it stands.

@@ -113,8 +113,12 @@ class WritePlanner {
     const std::uint32_t air_bytes = air_bytes_of(index, live, ruling);
     if (air_bytes == 0 && !lists) {
       ++summary.unchanged;
-      if (ruling.settles || ruling.shown.any())
+      if (ruling.settles || ruling.shown.any()) {
         plan_.writes.push_back({index, kLeastAirBytes, false, ruling});
+      } else if (live && !is_export()) {
+        if (const auto ending = rulings_.ending_corrections(index, *live, ruling))
+          plan_.writes.push_back({index, kLeastAirBytes, false, *ending});
+      }
       return;
     }
     if (!live || unmarks) {

@@ -88,6 +88,25 @@ Ruling Rulings::rule(std::size_t index, const Row& live, Standing standing) {
   return it.ruling;
 }
 
+// Unless the feed hears that the file has caught up, a later return to the old value passes for a repeat.
+std::optional<Ruling> Rulings::ending_corrections(std::size_t index, const Row& live,
+                                                  const Ruling& ruling) const {
+  const std::string_view key = file_.content.records.key(index);
+  if (!file_.lists() || !feed_.may_roll(key)) return {};
+  const loads::KeyOrigins origins = live_fields_.origins_of(key);
+  FieldSet ended;
+  for (std::size_t at = 0; at < file_.content.fields.size(); ++at) {
+    const FieldIndex field = fields_[at];
+    const loads::Origin origin = origins.of(field);
+    ended[field] = origin.kind == loads::Origin::Kind::kCorrected && !ruling.left[field] &&
+                   !live_fields_.is_declared(field) && !origin.follows(file_.schema.fields[field], live[at]);
+  }
+  if (ended.none()) return {};
+  Ruling only_those;
+  only_those.left = columns_ & ~ended;
+  return only_those;
+}
+
 /// A time goes with the value that it dates, whoever wrote the time.
 Hold Rulings::hold_on(const Case& it, FieldIndex field) const {
   const auto own_hold = [&](FieldIndex of) {
@@ -111,12 +130,7 @@ void Rulings::leave_live_values(Case& it, bool joins) {
     const FieldIndex field = fields_[at];
     if (joins && !has_value(it.live[at])) continue;
     const Hold hold = hold_on(it, field);
-    // Unless the feed hears of that, a later return to the old value would pass for a repeat.
-    const loads::Origin origin = it.origins.of(field);
-    const bool has_caught_up = !it.differing[field] && origin.filed != 0 &&
-                               !origin.follows(file_.schema.fields[field], it.row[field]);
     if (hold.kind == Hold::Kind::kNone) {
-      it.ruling.settles = it.ruling.settles || has_caught_up;
       // The servers would keep a time that a stream has written.
       it.overrides = it.overrides || (it.differing[field] && !live_fields_.dated_by(field).empty() &&
                                       live_fields_.may_be_streamed(it.key, it.origins, field));
@@ -127,8 +141,7 @@ void Rulings::leave_live_values(Case& it, bool joins) {
                                                 live_fields_.may_be_streamed(it.key, it.origins, field));
     } else {
       it.ruling.left.set(field);
-      it.ruling.shown[field] =
-          (hold.may_lapse && it.differing[field]) || (has_caught_up && hold.kind == Hold::Kind::kDoubt);
+      it.ruling.shown[field] = hold.may_lapse && it.differing[field];
       why_[at] = hold.why;
       if (hold.kind != Hold::Kind::kDoubt || !it.differing[field]) continue;
       is_doubted = true;

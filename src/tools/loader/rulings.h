@@ -23,6 +23,10 @@ class Rulings {
   };
   /// `live` has the feed's values of fields().
   Ruling rule(std::size_t index, const Row& live, Standing standing);
+  /// For a row that changes nothing: a ruling that sends only the corrected values that it agrees with, if
+  /// any.
+  [[nodiscard]] std::optional<Ruling> ending_corrections(std::size_t index, const Row& live,
+                                                         const Ruling& ruling) const;
   /// After the last row. Throws LoadRefused, and names the keys, if some could not be decided.
   void check() const;
 
