@@ -96,4 +96,4 @@ packets that it lacks, so the pages of a run of 0.15 to 1 s now go to it again, 
 - A hole of over 2 s takes the disks back and begins new streams, as before. The gap in the packets' numbers may then still move the broadcast.
 - Monitors that share one downlink cannot tell its weather from the uplink's. What their short sums leave goes again, though the terminals' long sums might have mended it.
 - Loss between a relay and its terminals is named by nobody.
-- The bench's tap solves for no row, so a row that the short sums mended makes `cycle_s` read as two turns.
+- After bunches the bench gives a `cycle_s` of two turns, which loosens its checks of P4. By reading, its tap solves for no row, and so misses those that the short sums mended. That was not proved, but no read of the last run above lost a turn.
