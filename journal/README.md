@@ -23,6 +23,7 @@ Start with [the job and the baseline](job-and-baseline.md), then [the flat disks
 | [intake-time](intake-time.md) | A terminal's profile is flat and waits for memory. Two changes saved 3%, and five others failed. |
 | [shared-holes](shared-holes.md) | Have the monitors name the rows that they all lack, and send just those again. |
 | [stalled-servers](stalled-servers.md) | Knock at a silent broadcaster, and bear the stalls that its successors have too. |
+| [going-on-with-sums](going-on-with-sums.md) | Keep a takeover's setback, since terminals close their decoders at a new epoch. |
 | [shares-of-the-air](shares-of-the-air.md), [every-megabyte](every-megabyte.md) | Work out the least that each share of the air and of the cache needs. Size the repair of fades by bursts alone. |
 | [price-floor](price-floor.md) | Keep a floor of the cache for every channel's prices. |
 
@@ -426,6 +427,7 @@ A file stays under the first heading if it left anything open, though later work
 
 ### Mended
 
+- [The flat disk bore all the air that a stalled sender lost](bugs/stalls-fell-on-the-flat-disk.md)
 - [A broadcaster handed over to a server that was just as slow](bugs/handover-on-an-old-commit-time.md)
 - [A link that stalled for every server moved the air](bugs/handover-on-an-old-probe.md)
 - [A terminal that was woken late lost whole turns](bugs/late-terminal-sheds-pages.md)

@@ -90,3 +90,8 @@ One was looser: `test_a_version_that_has_aired_outlasts_a_copy_from_just_before_
 - `NoisyMarket.TwoPrefixesThatArePagedThroughTogetherWaitOnlyOnce` was an expected failure, and is now plain, with the same bound.
 - The bench's tap joins rows that come late, and counts a repeated manifest as a copy.
 - [Some end-to-end tests lost their races](bugs/tests-that-met-a-handover.md).
+- `FailoverSimulation.MonitorsThatWaitForAProcessorCauseNoTakeover` runs its old case, and again with standbys that may not probe, since only that still catches its planted bug.
+- `OneFact.AWriteByHandOutsideTheRulesOutlastsTheFileThatItMended` is an expected failure again, since its fix was taken back.
+
+Model testers read the first five, and found them as strict or stricter. `PageBacklog.APauseWithPagesWaitingShedsNothing`, which is new, was eased within this work: it allows 2 s to catch up, where it allowed one turn.
+The reason is that a long wait for the core no longer buys pages as long a turn, in which the sockets overflowed.

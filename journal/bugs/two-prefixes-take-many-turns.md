@@ -18,3 +18,5 @@ Together they keep at most a quarter of the cache, until two cycles after the cu
 A prefix that is longer than its part of the quarter waits again for each such part.
 
 **Test.** `NoisyMarket.TwoPrefixesThatArePagedThroughTogetherWaitOnlyOnce` and `NoisyMarket.TheRecordsAfterACursorAreKeptOnlyWhileItIsInUse`.
+
+A model tester then measured scattered reads beside three prefixes on real processes. They took a sixth to a third longer than on 0.7.0, and as long without paging.
