@@ -72,3 +72,8 @@ Those runs do not compare well: the publishers fell 29, 9 and 6 s behind, and te
 The busy channel has less memory, so it keeps fewer reports and has less room to mend pages. One terminal of the six then waited longer for whole records, and one less long.
 We guessed that pages came later than the shorter ring reached, and counted such pages in two terminals. There were none. With no loss the slower terminal's reads took 47 to 50 s, so we take it to have lost pages for good.
 Prices that take more than half of the room can still be evicted by a burst, down to that half.
+
+## Beside 0.7.0 on real processes
+
+`consolidated` at a tenth of its size was then played by both builds in turn, with three new seeds. The slowest of 6, 10 and 4 reads of new prices took 7.7, 10.4 and 0.02 s on 0.7.0, and 0.03, 6.3 and 0.01 s with the floor.
+Terminals gave up 0, 1 and 2 gaps on 0.7.0, and 4, 6 and 3 with it. So the fault is not wholly gone, and the floor may cost gaps. Neither was traced, and the full size was not played.
