@@ -369,3 +369,130 @@ The figures leave out the two runs that met a busy host.
 | Its other rows: the most sustained, time for an update, send to readable, the pages' air, a terminal's cores, a restart | | | Not measured for the release |
 | A majority returns from crashes | 5 s | 4.5 to 4.9 at 79a212ec | Hit |
 | The other rows of failures | | | [Measured only on small feeds](failures-of-0.7.0.md), with some misses |
+
+## 0.7.0 on separate machines
+
+`lab/measure/machines/trial.py` played 0.7.0 (b725ed99) once on 12 virtual machines: three servers, an uplink, and eight sites of eight cores and 125 terminals. The market was like `memo`, and took 176 MB on air.
+Reads were asked for 240 s, and the broadcaster lost power at 147 s. Every read ended, and none of 259,126 answers broke a promise. The host withheld two fifths of one standby's time, and a ninth of the successor's.
+
+| Seconds | Count | Limit | Half | 90% | 99% | Last |
+|---|---|---|---|---|---|---|
+| Prices from power-on | 46 | 1.2 | 15.5 | 15.8 | 16.4 | 16.4 |
+| Whole records from power-on | 54 | 39 | 68.8 | 73.3 | 88.1 | 88.1 |
+| New prices | 8,485 | 0.001 | 0.005 | 0.014 | 0.047 | 0.20 |
+| **New whole records** | 8,451 | 26.5 | **47.5** | **52.9** | **53.8** | **127.7** |
+| Snapshots of two steps | 1,161 | | 45.4 | 52.7 | 80.2 | 99.9 |
+
+| Percent of a core | Computing | In the kernel | Queued | Disk, MB/s |
+|---|---|---|---|---|
+| A terminal | 2.3 to 3.2 | 0.3 to 0.4 | 0.9 to 2.7 | 0.003 |
+| The successor | 53 | 16 | 28 | 3.2 |
+| Each other server | 18 | 9 to 14 | 10 to 75 | 4 to 6 |
+| Each etcd | 8 to 10 | 8 to 17 | 9 to 72 | 3.8 to 4.0 |
+
+Nine reads in ten waited only for the link, which gave 52% of its air to the fields that they lacked. Sums took 14%, keys and prices 13%, reports 10%, repair 4%, headers and manifests 4%, and hot records 2%.
+Nearly all of the slowest tenth met the takeover, which cost them 5 s. The last five lost a whole turn, at a time when the link dropped 2,297 packets in a bunch. So the speed work of 0.8.0 went to the tail.
+
+## The speed work of 0.8.0
+
+In each table, 0.7.0 and a later commit took turns on 32 cores, three times each, at full size. Both played the same workloads through the later scripts, with seeds that nobody had tuned to. The bench of 0.7.0 had ccf3ef32 added, so that it could lose bunches.
+Each cell has the three runs in order, and waits are in seconds. No run broke a promise or refused a write. "Open" is a read that was unanswered when the run ended. With under 100 reads in a run, the 99% is the slowest.
+
+### Stalls, bunches and a killed broadcaster
+
+    lab/measure/scripts/release_runs.py --seed SEED --lab LAB memo/{calm,kill,bunches,stall-terminals,stall-servers,stall-rarely,stall-all}:4 brief/servers:4
+
+Each cell of `memo` has 16 terminals, whose reads fall due between 60 and 90 s, and the run goes on for 110 s more. Stalls begin at 30 s. They take 20 to 300 ms for a quarter of the time, or 0.2 to 0.7 s for 3% of it. The kill comes at 92 s, when every read is open.
+
+**Before.** ccf3ef32 has the round's first bug fixes, and none of its speed work. The seeds were 8101 to 8103, with 17, 21 and 25 reads. The host withheld 30, 108 and 38 core seconds of about 7,200 from 0.7.0, and 9, 12 and 201 from ccf3ef32.
+
+| New whole records | 0.7.0: half | Slowest | Takeovers | ccf3ef32: half | Slowest | Takeovers |
+|---|---|---|---|---|---|---|
+| No fault | 46.1, 46.5, 45.5 | 48.7, 46.9, 47.2 | 4, 0, 0 | 45.4, 46.4, 45.6 | 45.9, 48.0, 46.6 | 0, 1, 0 |
+| A kill | 50.2, 50.9, 50.6 | 50.7, 51.2, 54.2 | 3, 1, 1 | 50.4, 49.2, 51.1 | 50.8, 50.9, 51.6 | 1, 2, 1 |
+| Eleven bunches | 72, 54, 54 | 88, 116, 115 | 10, 9, 10 | 72, 55, 52 | 88, 115, 115 | 7, 9, 9 |
+| Terminals stalled | 101, 93, 102 | 112, open, 109 | 2, 0, 0 | 68, 88, 102 | 109, 108, 110 | 0, 0, 0 |
+| Servers stalled | 73, 83, 72 | 78, 85, 108 | 5, 0, 1 | 73, 82, 73 | Open, 106, 83 | 4, 3, 1 |
+| Servers stalled for 3% | 53, 53, 54 | 54, 108, 57 | 11, 12, 5 | 53, 54, 55 | 53, 55, 85 | 9, 11, 8 |
+| Everything stalled | Open | Open | 6, 1, 1 | 128, open, open | Open | 3, 2, 1 |
+
+So the bug fixes cost nothing that shows here. It was our mistake to put eight feeds on one disk. Acknowledgements took 0.36 to 3.6 s at the 99% in both builds.
+In the first run of 0.7.0 and the second of ccf3ef32, every feed had answers 3 to 4 s old, and we take that for a stall of the disk. From here on the cells of `memo` kept their files in memory, with `TMPDIR=/dev/shm`.
+
+**After.** dd300046 has all the speed work. The seeds were 8401 to 8403, with 21, 23 and 21 reads. The host withheld 205, 384 and 195 core seconds from 0.7.0, and 497, 193 and 3 from dd300046. Only that last run was quiet.
+
+| New whole records | 0.7.0: half | Slowest | Takeovers | dd300046: half | Slowest | Takeovers |
+|---|---|---|---|---|---|---|
+| No fault | 47.5, 47.6, 46.4 | 47.9, 48.0, 46.7 | 2, 0, 0 | 48.1, 46.5, 46.3 | 48.6, 46.8, 46.6 | 1, 0, 0 |
+| A kill | 51.9, 52.5, 50.6 | 52.5, 95, 51.9 | 1, 1, 1 | 54.1, 50.8, 50.4 | 56.3, 51.9, 50.7 | 1, 1, 1 |
+| Eleven bunches | 53, 53, 56 | 81, 54, 125 | 11, 11, 9 | 49.2, 49.3, 50.0 | **50.9, 49.9, 51.0** | 0, 0, 0 |
+| Terminals stalled | 96, 100, 96 | Open | 1, 0, 0 | 47.2, 47.4, 46.5 | **48.0, 48.6, 47.2** | 0, 0, 0 |
+| Servers stalled | 75, 77, 80 | 80, 78, 83 | 1, 0, 1 | 69, 72, 69 | 72, 73, 72 | 0, 0, 0 |
+| Servers stalled for 3% | 55, 54, 53 | 57, 89, 101 | 16, 9, 14 | 52.6, 49.4, 48.6 | 52.9, 50.0, 49.3 | **0, 0, 0** |
+| Everything stalled | Open | Open | 6, 2, 2 | 75, 75, 68 | **79, 92, 75** | 2, 1, 0 |
+
+The rare stalls went on until the last read ended, which was for 139 to 173 s in 0.7.0, and for 110 to 114 s afterwards.
+
+| In the same runs | 0.7.0 | dd300046 |
+|---|---|---|
+| The slowest new prices with no fault, in ms | 20, 23, 28 | 41, 148, 15 |
+| A terminal's share of a core with no fault, in percent | 4.1, 4.6, 4.3 | 4.5, 4.3, 4.0 |
+| From the kill to new versions on `memo`, the slowest | 0.65, 0.64, 0.65 | 0.69, 0.70, 0.59 |
+| The same on `brief` | 0.70, 0.59, 0.63 | 0.62, 0.58, 0.59 |
+| Acknowledgement on `brief`, on four cores of the full machine: half, in ms | 28, 32, 29 | 46, 33, 25 |
+| Its 99% | 5,910, 555, 1,010 | 1,690, 359, 291 |
+| A valuation from power-on on `brief`, the slowest of 9 to 11 | 15.4, 15.8, 15.6 | 15.6, 15.8, 15.6 |
+
+We did not trace those slow acknowledgements. With eight cores, on a machine that is half idle, both builds take about 39 ms, as the next table shows.
+
+### Declared links, valuations and the servers
+
+    lab/measure/scripts/release_runs.py --seed SEED --lab LAB brief/servers:8
+    TMPDIR=/dev/shm lab/measure/scripts/release_runs.py --seed SEED --lab LAB --first-core 8 memo/calm-{loss10,bursts}:4 brief/valued:5
+    taskset -c 21-23 lab/measure/scripts/valuation_waits.sh build/kestrel LAB brief 1
+    kestrel-lab generate consolidated --out DIR --seed SEED --scale 0.1 --seconds 95 --tail-seconds 32 --terminals 5
+    taskset -c 24-31 lab/measure/scripts/crowd.py DIR --lab LAB --skew-ms=100
+
+These ran side by side, with the seeds 8301 to 8303. The commit 1060fcd9 lacks two late changes: to how a stalled sender slows its disks, and to when a terminal waits for a hole's rows.
+The host withheld 1, 2 and 7 core seconds from 0.7.0, and 26, 1 and 1 from 1060fcd9. The later script of the whole command does not run on 0.7.0.
+
+| | Count | 0.7.0: half | Slowest | 1060fcd9: half | Slowest |
+|---|---|---|---|---|---|
+| Whole records at a steady 10% loss, declared | 33, 22, 21 | 54.9, 54.8, 54.7 | 55.3, 55.3, 55.2 | 53.2, 52.9, 52.9 | 54.2, 53.3, 53.3 |
+| In bursts of 200 ms, declared | The same | 61.1, 62.1, 62.0 | 62.7, 63.1, 63.4 | 59.1, 58.9, 58.9 | 62.3, 63.4, 63.1 |
+| A valuation through the library, in ms | 106, 124, 114 | 23, 25, 18 | 87, 167, 148 | 24, 19, 21 | 217, 103, 125 |
+| From power-on | 10 each | 14.8, 15.3, 15.4 | 15.5, 15.5, 15.5 | 15.3, 15.3, 15.3 | 15.4, 15.5, 15.6 |
+| The whole command, in ms | 5 each | | | 44, 27, 41 | 50, 41, 51 |
+| Acknowledgement, in ms, with the 99% for the slowest | 21,000 | 24, 21, 22 | 654, 38, 39 | 26, 22, 24 | 46, 39, 39 |
+| Send to readable, likewise | | 29, 26, 26 | 141, 78, 61 | 30, 27, 28 | 112, 87, 65 |
+| From the kill to new versions | 2 each | | 0.58, 0.59, 0.58 | | 0.59, 0.59, 0.59 |
+| New prices on a tenth of `consolidated` | 6, 10, 4 | 0.010, 5.1, 0.007 | 7.7, 10.4, 0.024 | 0.010, 0.027, 0.010 | 0.031, **6.3**, 0.013 |
+| Its whole records | 1, 2, 4 | | 53, 26, 45 | | 53, 25, 46 |
+
+On `consolidated` the publishers fell behind in every run of both builds. Terminals gave up 0, 1 and 2 gaps in 0.7.0, and 4, 6 and 3 afterwards.
+
+### A thousand terminals
+
+    kestrel-lab generate memo --out DIR --seed SEED --terminals 1000 --seconds 90 --tail-seconds 100
+    lab/measure/scripts/crowd.py DIR --lab LAB --kill-broadcaster-at 75 --late-share 0.3
+
+**With the new rule of shedding.** f3044042 has [that rule](shedding.md), but not the savings of [the intake](intake-time.md) or the [sending of lost rows](shared-holes.md). The seeds were 8201 to 8203, and the host withheld at most 11 core seconds of a run.
+
+| Phase | Count | Limit | Build | Half | 90% | 99% | Last |
+|---|---|---|---|---|---|---|---|
+| Prices from power-on | 203, 203, 191 | 1.2 | 0.7.0 | 23, 15, 16 | 39, 25, 21 | 46, 30, 31 | 48, 45, 31 |
+| | | | f3044042 | 15, 15, 15 | 17, 17, 16 | 30, 29, 18 | 32, 29, 23 |
+| Whole records from power-on | 82, 84, 93 | 41 | 0.7.0 | 111, 91, 79 | Open, open, 130 | Open | Open |
+| | | | f3044042 | 69, 69, 69 | 120, 99, 71 | Open, 132, 77 | Open, 132, 77 |
+| New prices | 869, 948, 919 | 0.001 | 0.7.0 | 0.038, 0.024, 0.023 | 0.26, 0.11, 0.10 | 1.2, 0.55, 0.34 | 8.2, 2.1, 0.67 |
+| | | | f3044042 | 0.088, 0.076, 0.025 | 0.59, 0.57, 0.12 | 2.0, 1.9, 0.43 | 3.0, 2.9, 1.9 |
+| **New whole records** | 888, 919, 902 | 29 | 0.7.0 | 101, 87, 66 | Open, 111, 107 | Open | Open |
+| | | | f3044042 | **52, 51, 50** | **106, 93, 51** | Open, 113, 70 | Open |
+
+The second and third runs of f3044042 each left two reads of new whole records open. The shares of time are in percent of a core for one process, over the whole run.
+
+| Build | A terminal: computing, kernel, queued | A server | Its etcd | The bench | Least idle in 10 s | Datagrams dropped |
+|---|---|---|---|---|---|---|
+| 0.7.0 | 2.1, 0.3–0.5, 9–22 | 38–42, 16–22, 61–99 | 9–10, 9–10, 42–66 | 8–9, 54–59, 37–56 | 1, 9, 10% | 113,506, 62, 59 |
+| f3044042 | 2.1–2.3, 0.3, 13–26 | 42–43, 18–21, 84–92 | 9–10, 9, 46–61 | 9, 53–58, 40–51 | 2, 2, 8% | 1,091, 291, 101 |
+
