@@ -395,7 +395,7 @@ Nearly all of the slowest tenth met the takeover, which cost them 5 s. The last 
 
 ## The speed work of 0.8.0
 
-In each table, 0.7.0 and a later commit took turns on 32 cores, three times each, at full size. Both played the same workloads through the later scripts, with seeds that nobody had tuned to. The bench of 0.7.0 had ccf3ef32 added, so that it could lose bunches.
+In each table, 0.7.0 and a later commit took turns on 32 cores, three times each, at full size. Both played the same workloads through the later scripts, with seeds that nobody had tuned to. For the cells with bunches, the bench of 0.7.0 had ccf3ef32 added.
 Each cell has the three runs in order, and waits are in seconds. No run broke a promise or refused a write. "Open" is a read that was unanswered when the run ended. With under 100 reads in a run, the 99% is the slowest.
 
 ### Stalls, bunches and a killed broadcaster
@@ -496,3 +496,63 @@ The second and third runs of f3044042 each left two reads of new whole records o
 | 0.7.0 | 2.1, 0.3–0.5, 9–22 | 38–42, 16–22, 61–99 | 9–10, 9–10, 42–66 | 8–9, 54–59, 37–56 | 1, 9, 10% | 113,506, 62, 59 |
 | f3044042 | 2.1–2.3, 0.3, 13–26 | 42–43, 18–21, 84–92 | 9–10, 9, 46–61 | 9, 53–58, 40–51 | 2, 2, 8% | 1,091, 291, 101 |
 
+**With all the speed work.** The seeds were 8501 to 8503, and the tail was 80 s, so more reads of a second turn count as open. The host withheld 41, 1 and 7 core seconds from 0.7.0, and 33, 1 and 2 from dd300046.
+
+| Phase | Count | Limit | Build | Half | 90% | 99% | Last |
+|---|---|---|---|---|---|---|---|
+| Prices from power-on | 193, 209, 189 | 1.2 | 0.7.0 | 28, 15, 16 | 42, 23, 27 | 54, 29, 35 | 62, 30, 42 |
+| | | | dd300046 | 16, 15, 15 | 21, 17, 17 | 30, 19, 18 | 31, 21, 22 |
+| Whole records from power-on | 91, 79, 96 | 41 | 0.7.0 | 133, 70, 98 | Open | Open | Open |
+| | | | dd300046 | 70, 66, 69 | 109, 70, 73 | Open, 83, 104 | Open, 83, 104 |
+| New prices | 938, 969, 974 | 0.001 | 0.7.0 | 0.069, 0.021, 0.031 | 0.40, 0.097, 0.14 | 2.1, 0.39, 0.56 | 9.4, 0.92, 1.6 |
+| | | | dd300046 | 0.14, 0.031, 0.048 | 0.83, 0.20, 0.27 | 2.2, 0.74, 0.76 | 3.2, 1.6, 2.1 |
+| **New whole records** | 928, 872, 988 | 29 | 0.7.0 | Open, 74, 89 | Open | Open | Open |
+| | | | dd300046 | **51.9, 49.9, 50.1** | **101, 50.7, 50.8** | Open, 74, 89 | Open, 95, open |
+
+Every read ended in the second run of dd300046, and the third left four open. The first left at least ten, and the script does not count them.
+
+| Build | A terminal: computing, kernel, queued | A server | Its etcd | The bench | Least idle in 10 s | Datagrams dropped |
+|---|---|---|---|---|---|---|
+| 0.7.0 | 2.1, 0.3–0.5, 8–27 | 38–44, 16–20, 60–98 | 9–10, 9–10, 42–71 | 6–7, 56–59, 35–53 | 1, 11, 9% | 185,430, 0, 185 |
+| dd300046 | 2.1–2.2, 0.3, 10–25 | 39–46, 17–19, 66–86 | 9–10, 9, 42–57 | 6, 56–61, 35–47 | 2, 7, 5% | 836, 0, 26 |
+
+A terminal sleeps for the rest of its time, waiting for the air, and writes 3 kB/s to disk. A server and its etcd write 6.6 MB/s. New versions reached terminals 0.85 to 0.94 s after the kill at the 99%, against 0.84 to 0.87.
+In both builds the largest group of fields had 54% of the air and the next 3.5%. Sums had 12.5%, reports 11%, keys and prices 7.5%, repair 5%, headers and manifests 4%, and hot records 2%. A turn took about 69 s with the kill.
+
+### Why the last were last
+
+- **Up to the 90%, the crowd waits for the link,** in two runs of three. Its 50 s are those of 16 terminals through a kill.
+- **Its tail follows the machine's idle time.** In the three later runs that kept 5 to 8% idle in their busiest 10 s, nine reads in ten ended in 51 s. In the three that kept 2%, the 90% was 93 to 106 s.
+  That stretch came soon after the kill in every later run. Of the slowest tenth, 83 and 84% met the kill in the two better runs of dd300046, against 42 and 44% of the rest, and they spent 1.8 to 1.9 s in gaps, against 1.4.
+  We suppose that terminals which fall behind then shed pages, and wait another turn for them. We traced no single read.
+- **The crowd's new prices are slower than in 0.7.0,** taking 1.5 to 2 times as long at the median, and twice as long at the 90%. We take that for the cost of mending the pages that terminals used to throw away.
+- **No small cell lost a turn with dd300046.** Its slowest read was within 4 s of the median, except with everything stalled, where it was up to 17 s later.
+
+### The targets
+
+| What | Target | 0.7.0 | Now | Verdict |
+|---|---|---|---|---|
+| 1,000 terminals through a kill | All end, in 55 s | Over a tenth stay open. | 99%: open, 74, 89 | **Missed.** All ended in one run of three. |
+| Terminals stalled | 52 s | Open | 48.0, 48.6, 47.2 | Hit |
+| Servers stalled | 65 s | 80, 78, 83 | 72, 73, 72 | Missed |
+| Everything stalled | 80 s | Open | 79, 92, 75 | Hit in two runs of three |
+| Eleven bunches | 55 s | 81, 54, 125 | 50.9, 49.9, 51.0 | Hit |
+| Takeovers in rare stalls | At most 1 | 16, 9, 14 | 0, 0, 0 | Hit |
+| What a kill adds to the median | 1.5 s | 4.4, 4.9, 4.2 | 6.0, 4.3, 4.1 | Missed, and unchanged |
+| No fault | 42 s | 47.9, 48.0, 46.7 | 48.6, 46.8, 46.6 | Missed, and unchanged |
+| 10% loss, declared | 53 s | 55.3, 55.3, 55.2 | 54.2, 53.3, 53.3 | Missed narrowly |
+| Bursts of 200 ms, declared | 60 s | 62.7, 63.1, 63.4 | 62.3, 63.4, 63.1 | Missed. The median gains 2 to 3 s, and the slowest nothing. |
+| A terminal's share of a core: in the crowd; among 16 | 2% | 2.6 to 2.8%; 4.1 to 4.6% | 2.6 to 2.7%; 4.0 to 4.5% | Missed, and unchanged. It includes the bench's own work. |
+| New prices on `consolidated` | 0.1 s | 7.7, 10.4, 0.024 | 0.031, 6.3, 0.013 | Missed in one run of three at a tenth of the size. Full size was not played. |
+| The whole command `kestrel value` | Still 50 ms | | 50, 41, 51 | At the limit |
+| A valuation from power-on | Still 16 s | 15.4, 15.8, 15.6 | 15.6, 15.8, 15.6 | Kept |
+| From a kill to new versions | Still 0.6 s | 0.58 to 0.59 | 0.59 | Kept. On a full machine both builds took up to 0.70 s. |
+| Acknowledgement | Still 37 ms | 654, 38, 39 | 46, 39, 39 | About as 0.7.0 beside it |
+
+### What stands in the way
+
+- **The crowd needs cheaper terminals.** A thousand take 26 cores, and the servers and the bench three more. [The intake's profile is flat,](intake-time.md) and its savings of 3% do not show in these runs. We did not play 0.8.0 on separate machines.
+- **With no fault, the air is spoken for.** [With no margin on any promise](shares-of-the-air.md) a read would take 40 s, and no one share is worth over 1.5 s. [The whole of the cache](every-megabyte.md) would give 3 s.
+- **A kill still costs 4 s,** since the successor airs again what terminals were mending. The cure needs [terminals that keep their decoders across an epoch](going-on-with-sums.md).
+- **Stalled servers lose air that they may not make up.** Reports and their repair must keep their rate, so [the limit is 66 to 69 s](stalled-servers.md), which is above the target.
+- **Two tails are not traced:** the slowest reads in declared bursts, which end 3 to 4 s after the median, and the two reads of prices on `consolidated` that took 6 s in spite of [their floor](price-floor.md).
